@@ -74,6 +74,13 @@ class BorderPropertyTest {
         .startTiersBesideADeeperOne();
   }
 
+  /** Background scans overlap steps, bulk expiries, outages and changes of the asked copy. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void repliesBesideMaintenanceEqualReference(long seed) {
+    new Scenario(seed, BorderTuning::drawRandom).growTierBesideMaintenance();
+  }
+
   private static final class Scenario {
     private final SplittableRandom random;
     private final TestCoordinator coordinator;
@@ -177,6 +184,43 @@ class BorderPropertyTest {
             coordinator.createRefresh(plan, from, to), coordinator.computeRefresh(plan, from, to));
       }
       checkOutcomes();
+    }
+
+    void growTierBesideMaintenance() {
+      scopeSource = () -> PlanScope.ALL;
+      IntStream.range(0, 40).forEach(_ -> insertBatch());
+      Plan summed = Plan.EMPTY;
+      Plan newest = coordinator.extendPlan(summed, createDelta(summed)).plan();
+      SitePosition from = SitePosition.ORIGIN;
+      for (int round = 0; round < 30; round++) {
+        if (random.nextBoolean()) {
+          coordinator.holdScans();
+        }
+        if (random.nextInt(6) > 0) {
+          coordinator.sendActivePlans(List.of(newest), List.of(summed));
+        }
+        coordinator.simulation.runFor(Duration.ofMillis(1L << random.nextInt(9, 15)));
+        List<Long> batches = log.listLiveBatches(log.getHead());
+        batches.subList(0, random.nextInt(3) * batches.size() / 8).forEach(log::expireBatch);
+        IntStream.range(0, random.nextInt(8)).forEach(_ -> insertBatch());
+        if (random.nextInt(3) == 0) {
+          newest = coordinator.extendPlan(newest, createDelta(newest)).plan();
+        }
+        SitePosition to = log.getHead();
+        if (random.nextInt(4) > 0) {
+          expectReport(
+              coordinator.createAdvance(summed, from, newest, to),
+              coordinator.computeAdvance(summed, from, newest, to));
+        }
+        coordinator.simulation.runFor(Duration.ofMillis(200));
+        coordinator.releaseScans();
+        checkOutcomes();
+        // Otherwise the reply is lost. Without a request, the other copy has answered.
+        if (random.nextInt(6) > 0) {
+          summed = newest;
+          from = to;
+        }
+      }
     }
 
     private Set<String> createBasket() {

@@ -253,11 +253,16 @@ public final class TestCoordinator implements Connection.Handler {
   }
 
   void sendActivePlans(List<Plan> plans) {
+    sendActivePlans(plans, List.of());
+  }
+
+  void sendActivePlans(List<Plan> plans, List<Plan> pending) {
     sendMessage(
         DownstreamMessage.newBuilder()
             .setActivePlans(
                 ActivePlans.newBuilder()
                     .setTimeMillis(SimulatedNode.START_TIME.toEpochMilli())
+                    .addAllPendingVersions(pending.stream().map(Plan::getVersion).toList())
                     .addAllVersions(plans.stream().map(Plan::getVersion).toList())));
   }
 

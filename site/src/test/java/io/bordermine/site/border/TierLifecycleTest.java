@@ -13,7 +13,6 @@ import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.ItemDictionary;
 import io.bordermine.counting.ScanContext;
 import io.bordermine.counting.Segment;
-import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.ForecastTask;
 import io.bordermine.protocol.wire.ItemNames;
@@ -397,12 +396,7 @@ class TierLifecycleTest {
 
   private void listPlans(List<Plan> active, List<Plan> pending) {
     for (int second = 0; second < 10; second++) {
-      coordinator.sendMessage(
-          DownstreamMessage.newBuilder()
-              .setActivePlans(
-                  ActivePlans.newBuilder()
-                      .addAllVersions(active.stream().map(Plan::getVersion).toList())
-                      .addAllPendingVersions(pending.stream().map(Plan::getVersion).toList())));
+      coordinator.sendActivePlans(active, pending);
       coordinator.simulation.runFor(Duration.ofSeconds(1));
     }
   }

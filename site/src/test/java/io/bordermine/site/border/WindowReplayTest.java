@@ -41,7 +41,7 @@ class WindowReplayTest {
     var window = new Window(log, new ItemDictionary(), BorderTuning.DEFAULT, metrics);
     window.observeSequence(4);
     try {
-      window.evictExpired();
+      window.evictExpired(false);
     } catch (RefusalException _) {
       // The next use of the window replays the log again.
     }

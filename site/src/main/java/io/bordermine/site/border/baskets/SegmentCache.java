@@ -45,6 +45,10 @@ public final class SegmentCache {
   /** Batches that may be cached although they have expired. */
   private BatchSet evictableBatches = new BatchSet();
 
+  /** Expired batches that stay cached, because counts have yet to subtract them. */
+  private BatchSet heldBatches = new BatchSet();
+
+  private boolean holdsExpiredBatches;
   private BatchSet missingBatches = new BatchSet();
   private long completeGroupCount;
   private long byteSize;
@@ -65,6 +69,11 @@ public final class SegmentCache {
     return copy;
   }
 
+  /** Takes effect in the next {@link #updateLiveBatches}. */
+  synchronized void setHoldsExpiredBatches(boolean holds) {
+    holdsExpiredBatches = holds;
+  }
+
   /** Follows the log to {@code sequence}, and frees the batches that are outside its window. */
   public synchronized void updateLiveBatches(BatchSet added, BatchSet removed, long sequence) {
     liveBatches.removeAll(removed);
@@ -75,7 +84,13 @@ public final class SegmentCache {
       streamLiveKeys(completeGroupCount).forEach(missingBatches::add);
       completeGroupCount = sequence / groupSize;
     }
-    evictableBatches.addAll(removed);
+    heldBatches.addAll(removed);
+    if (holdsExpiredBatches) {
+      evictableBatches.removeAll(heldBatches);
+    } else {
+      evictableBatches.addAll(heldBatches);
+      heldBatches = new BatchSet();
+    }
     evictableBatches
         .streamKeys()
         .filter(key -> !liveBatches.contains(key))

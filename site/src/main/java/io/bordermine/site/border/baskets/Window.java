@@ -415,8 +415,12 @@ public final class Window {
     return readCount == expectedCount;
   }
 
-  /** Frees the expired batches. Returns those that {@link #loadBatches} should read. */
-  public long[] evictExpired() {
+  /**
+   * Frees the expired batches, unless {@code holdsExpired}. Returns the batches that {@link
+   * #loadBatches} should read.
+   */
+  public long[] evictExpired(boolean holdsExpired) {
+    cache.setHoldsExpiredBatches(holdsExpired);
     followLog();
     return cache.takeMissingBatches();
   }

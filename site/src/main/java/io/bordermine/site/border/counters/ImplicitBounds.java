@@ -2,6 +2,9 @@ package io.bordermine.site.border.counters;
 
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.DataInput;
@@ -151,8 +154,21 @@ public final class ImplicitBounds {
     return cachedMaxSuspectBound;
   }
 
-  public int getOmittedIncrease() {
-    return omittedIncrease;
+  /**
+   * Returns whether too little is left of the margin that a recount would leave below the quota.
+   * Omissions may raise the common bound by five eighths of it, so that the bounds survive the
+   * expiry of a sixth of the window. Once the quota has fallen, the watermark may take half of it,
+   * and the common bound seven eighths.
+   *
+   * @param peakQuota the highest quota since the last recount
+   */
+  public boolean isMarginExhausted(long quota, long peakQuota) {
+    long peakMargin = peakQuota - Math.max(peakQuota / 2, watermark - omittedIncrease);
+    long margin = peakMargin * quota / Math.max(1, peakQuota);
+    return watermark > 0
+        && (8 * (peakQuota - commonBound) < 3 * peakMargin
+            || 2 * (quota - watermark) < margin
+            || 8 * (quota - commonBound) < margin);
   }
 
   public long getOverflowCount() {
@@ -163,6 +179,18 @@ public final class ImplicitBounds {
     return suspects.long2IntEntrySet().stream()
         .filter(entry -> entry.getIntValue() > bound)
         .mapToLong(Long2IntMap.Entry::getLongKey);
+  }
+
+  /** Returns the items of the suspects by their parent. */
+  public Int2ObjectMap<IntArrayList> groupSuspects() {
+    Int2ObjectMap<IntArrayList> items = new Int2ObjectOpenHashMap<>();
+    suspects
+        .keySet()
+        .forEach((long key) ->
+            items
+                .computeIfAbsent(Plan.getKeyParent(key), _ -> new IntArrayList())
+                .add(Plan.getKeyItem(key)));
+    return items;
   }
 
   /**

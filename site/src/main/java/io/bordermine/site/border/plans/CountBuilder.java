@@ -41,13 +41,19 @@ record CountBuilder(
   CompletableFuture<LocalCounts> buildCounts(List<PlanSlot> countedSlots) {
     return job.submitUpdate(0, _ -> findPredecessor(countedSlots))
         .thenComposeAsync(this::forkCounts, copy.getLoop())
-        .thenCompose(predecessor ->
-            predecessor.isEmpty()
-                ? job.submitStep(
-                    prepared.plan().size(),
-                    new CountMove(prepared.plan().size(), 0, 0),
-                    context -> beginStep(null, null, context))
-                : submitStep(predecessor.get(), countedSlots))
+        .thenComposeAsync(predecessor -> buildCounts(predecessor, countedSlots), copy.getLoop());
+  }
+
+  /** Takes ownership of {@code predecessor}. Call it on the loop. */
+  CompletableFuture<LocalCounts> buildCounts(
+      Optional<LocalCounts> predecessor, List<PlanSlot> countedSlots) {
+    return predecessor
+        .map(counts -> submitStep(counts, countedSlots))
+        .orElseGet(() ->
+            job.submitStep(
+                prepared.plan().size(),
+                new CountMove(prepared.plan().size(), 0, 0),
+                context -> beginStep(null, null, context)))
         .thenComposeAsync(
             step -> step.isPresent() ? completedFuture(step) : submitFirstStep(countedSlots),
             copy.getLoop())

@@ -9,6 +9,8 @@ import io.bordermine.site.border.counters.BorderCounts;
 import io.bordermine.site.border.counters.Report;
 import io.bordermine.site.border.counters.TrackedCollector;
 import io.bordermine.site.border.resources.PreparedPlan;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -83,12 +85,17 @@ final class CountUpdate {
     if (segments.isEmpty()) {
       return;
     }
-    int maxOmittedCount = computeMaxOmittedCount(Segment.countBaskets(segments));
+    long basketCount = Segment.countBaskets(segments);
+    boolean dense = basketCount * ITEMSETS_PER_BASKET > prepared.plan().size();
+    // Of the implicit candidates, only the suspects have a bound that an expiry lowers.
+    boolean omitsAll = sign < 0 && dense && target.getWatermark() > 0;
+    int maxOmittedCount = omitsAll ? Integer.MAX_VALUE : computeMaxOmittedCount(basketCount);
     Sink sink =
         new Sink(
             sign,
             maxOmittedCount,
-            Segment.countBaskets(segments) * ITEMSETS_PER_BASKET > prepared.plan().size());
+            dense,
+            omitsAll ? target.getImplicitBounds().groupSuspects() : Int2ObjectMaps.emptyMap());
     PlanCounts counts = prepared.counter().count(segments, sink, context);
     changeListener.accept(
         target.updateCounts(
@@ -114,8 +121,10 @@ final class CountUpdate {
     private final boolean dense;
     private final int sign;
     private final int maxOmittedCount;
+    private final Int2ObjectMap<IntArrayList> exemptSuspects;
 
-    Sink(int sign, int maxOmittedCount, boolean dense) {
+    Sink(int sign, int maxOmittedCount, boolean dense, Int2ObjectMap<IntArrayList> exemptSuspects) {
+      this.exemptSuspects = exemptSuspects;
       this.dense = dense;
       this.sign = sign;
       this.maxOmittedCount = maxOmittedCount;
@@ -129,6 +138,11 @@ final class CountUpdate {
     @Override
     public void listExemptItems(int parent, IntArrayList items) {
       source.listExplicitItems(parent, items);
+      IntArrayList suspectItems = exemptSuspects.get(parent);
+      if (suspectItems != null) {
+        items.addAll(suspectItems);
+        items.sort(null);
+      }
     }
 
     @Override

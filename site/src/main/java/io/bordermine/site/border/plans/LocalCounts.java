@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCounts {
 
   /** How many baskets a window scan counts in the time that an update takes for one. */
-  private static final int UPDATE_COST_RATIO = 4;
+  static final int UPDATE_COST_RATIO = 4;
 
   private final Window window;
   private final MemoryBudget budget;
@@ -57,6 +57,9 @@ public final class LocalCounts {
 
   /** The highest quota since the last recount. */
   private long peakQuota;
+
+  /** The plan's quota support at the last recount or restart. */
+  private double recountedQuotaSupport;
 
   /** The size of the counters when the current operation began, as the budget knows it. */
   private long chargedBytes;
@@ -92,6 +95,7 @@ public final class LocalCounts {
     this.budget = copy.budget();
     this.counts = new BorderCounts(0, window.getDictionary(), budget::getItemByteLimit);
     this.prepared = prepared;
+    this.recountedQuotaSupport = prepared.plan().getQuotaSupport();
   }
 
   /**
@@ -127,6 +131,7 @@ public final class LocalCounts {
     fork.counts = counts.copy();
     fork.position = position;
     fork.peakQuota = peakQuota;
+    fork.recountedQuotaSupport = recountedQuotaSupport;
     fork.nextExpiry = nextExpiry;
     return fork;
   }
@@ -229,12 +234,8 @@ public final class LocalCounts {
    */
   @Nullable Report refresh(
       SitePosition from, SitePosition to, boolean longRunning, ScanContext context) {
-    if (!from.equals(changeOrigin)) {
-      stopRecording();
-      if (!moveTo(from, longRunning, context)) {
-        return null;
-      }
-      changeOrigin = from;
+    if (!from.equals(changeOrigin) && !startRecording(from, to, longRunning, context)) {
+      return null;
     }
     if (!moveTo(to, longRunning, context)) {
       return null;
@@ -245,6 +246,32 @@ public final class LocalCounts {
     }
     previousFrom = from;
     return result;
+  }
+
+  /**
+   * Makes {@code from} the origin of the changes. Counts that have passed it, like a standby's,
+   * move only a fork back, so that no basket is counted in both directions or enters the bounds
+   * twice.
+   */
+  private boolean startRecording(
+      SitePosition from, SitePosition to, boolean longRunning, ScanContext context) {
+    stopRecording();
+    if (countChangedBaskets(position, to) < countChangedBaskets(from, to)) {
+      LocalCounts earlier = fork();
+      try {
+        earlier.changeOrigin = position;
+        if (!earlier.moveTo(from, longRunning, context)) {
+          return false;
+        }
+        changes.add(Report.EMPTY.subtract(earlier.changes.computeSum()));
+      } finally {
+        earlier.release();
+      }
+    } else if (!moveTo(from, longRunning, context)) {
+      return false;
+    }
+    changeOrigin = from;
+    return true;
   }
 
   /** Call it before a move that is no refresh. */
@@ -469,6 +496,7 @@ public final class LocalCounts {
     replaceCounts(recounted);
     position = target;
     peakQuota = counts.getQuota();
+    recountedQuotaSupport = getPlan().getQuotaSupport();
   }
 
   /** Returns whether {@link #tightenBounds} should run before a refresh has to wait for a scan. */
@@ -481,9 +509,11 @@ public final class LocalCounts {
   /** Returns whether {@link #tightenBounds} would count the whole plan. */
   boolean isRecountDue() {
     ImplicitBounds implicit = counts.getImplicitBounds();
+    // A tier whose support has been lowered is likely to be lowered again.
     return implicit.getOverflowCount() > budget.getOverflowLimit()
-        || implicit.getOmittedIncrease() > counts.getQuota() / 4
-        || (implicit.getWatermark() > 0 && counts.getQuota() < peakQuota - peakQuota / 8);
+        || implicit.isMarginExhausted(counts.getQuota(), peakQuota)
+        || (implicit.getWatermark() > 0
+            && 8 * getPlan().getQuotaSupport() < 7 * recountedQuotaSupport);
   }
 
   /** Moves to {@code target} and restores the margin between the bounds and the quota. */

@@ -3,18 +3,17 @@ package io.bordermine.site.border.plans;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.bordermine.core.SitePosition;
-import io.bordermine.counting.ScanContext;
 import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.site.border.resources.Failures;
 import io.bordermine.site.border.resources.Job;
 import io.bordermine.site.border.resources.WorkClass;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class PlanMaintenance {
   /** After a request the counts stay at its position, where the next refresh will start. */
   private static final Duration HOLD_AFTER_REQUEST = Duration.ofHours(1);
+
+  /** The hold ends once the inserts exceed a short move divided by this, unless requests go on. */
+  private static final int HOLD_LAG_DIVISOR = 5;
 
   /** Leaves the time for a request to arrive, and for a short-lived plan to be replaced. */
   private static final Duration HOLD_AFTER_ACTIVATION = Duration.ofSeconds(1);
@@ -37,28 +39,30 @@ public final class PlanMaintenance {
   private final PlanRegistry registry;
   private final PlanOperations operations;
   private final Map<PlanSlot, SlotMaintenance> slots = new LinkedHashMap<>();
+  private final Map<Long, RunningTightening> tighteningsByTier = new HashMap<>();
   private final CheckpointSchedule checkpoints;
   private CompletableFuture<?> checkpointWrite = completedFuture(true);
-  private CompletableFuture<?> windowUpdate = completedFuture(true);
-  private long cachedSequence;
-  private volatile long loadedSequence;
+  private final WindowMaintenance window;
   private long lastQuietNanos;
+
+  private record RunningTightening(Job job, CompletableFuture<?> completion) {}
 
   public PlanMaintenance(CopyContext copy, PlanRegistry registry, PlanOperations operations) {
     this.copy = copy;
     this.tuning = copy.getTuning();
     this.registry = registry;
     this.operations = operations;
+    this.window = new WindowMaintenance(copy, registry);
     this.checkpoints = new CheckpointSchedule(copy);
     this.lastQuietNanos = copy.getLoop().nanoTime();
   }
 
   /** Starts the work that is due. Returns false if the window has yet to follow the commit. */
   public boolean runMaintenance(SitePosition committed) {
-    updateWindow(committed.sequence());
+    boolean isWindowCurrent = window.updateWindow(committed);
     forgetDroppedSlots();
     boolean mayScan = mayStartScan();
-    for (PlanSlot slot : registry.listSlots()) {
+    for (PlanSlot slot : registry.listSlotsByPriority()) {
       // A site can be ahead of its tier's active version for as long as a slow site needs.
       if ((slot.usage.isActive()
               || (slot.usage.isReached()
@@ -69,7 +73,7 @@ public final class PlanMaintenance {
         slots.computeIfAbsent(slot, SlotMaintenance::new).startDueJob(committed, mayScan);
       }
     }
-    return cachedSequence == committed.sequence();
+    return isWindowCurrent;
   }
 
   /**
@@ -87,9 +91,10 @@ public final class PlanMaintenance {
 
   /** Returns the sequence up to which the window's batches were loaded. Any thread may call it. */
   public long getLoadedSequence() {
-    return loadedSequence;
+    return window.getLoadedSequence();
   }
 
+  /** Cancels the work for dropped versions. A tightening serves its whole tier. */
   public void forgetDroppedSlots() {
     slots.forEach((slot, maintenance) -> {
       if (slot.isDropped() && maintenance.runningJob != null) {
@@ -97,19 +102,11 @@ public final class PlanMaintenance {
       }
     });
     slots.keySet().removeIf(PlanSlot::isDropped);
-  }
-
-  private void updateWindow(long sequence) {
-    if (windowUpdate.isDone() && sequence != cachedSequence) {
-      cachedSequence = sequence;
-      Job job = copy.createJob(WorkClass.BACKGROUND);
-      // A batch that fails to load is read again by the scan that needs it.
-      windowUpdate =
-          job.submitUpdate(0, _ -> copy.window().evictExpired())
-              .thenCompose(missing ->
-                  job.submitScan(0, context -> copy.window().loadBatches(missing, context)))
-              .whenComplete((_, _) -> loadedSequence = sequence);
-    }
+    tighteningsByTier.forEach((tierId, tightening) -> {
+      if (!registry.hasTier(tierId)) {
+        tightening.job.cancel();
+      }
+    });
   }
 
   private final class SlotMaintenance {
@@ -128,12 +125,11 @@ public final class PlanMaintenance {
         return;
       }
       long now = copy.getLoop().nanoTime();
-      boolean held =
-          now - nextAdvanceNanos < 0
-              || (counts != null && slot.usage.wasAnsweredWithin(HOLD_AFTER_REQUEST));
+      boolean held = now - nextAdvanceNanos < 0 || (counts != null && isHeld(counts, committed));
       // A suspect that is left to a refresh delays queries more than its scan does now.
       if (counts != null
           && counts.hasLooseBounds()
+          && !tighteningsByTier.containsKey(slot.getPlan().getTierId())
           && (mayScan || (held && !counts.isRecountDue()))) {
         SitePosition target = held ? counts.getPosition() : committed;
         startJob(
@@ -142,15 +138,24 @@ public final class PlanMaintenance {
         nextAdvanceNanos = now + tuning.standbyInterval().toNanos();
         startJob(
             WorkClass.STANDBY,
-            job ->
-                counts == null
-                    ? operations.ensureCounted(slot, committed, job)
-                    : advanceCounts(committed, job));
+            job -> counts == null ? buildCounts(committed, job) : advanceCounts(committed, job));
       } else if (counts != null
           && checkpointWrite.isDone()
           && checkpoints.claimCheckpoint(counts, slot.usage.isActive())) {
         startJob(WorkClass.BACKGROUND, this::writeCheckpoint);
       }
+    }
+
+    /**
+     * Returns whether the next request is likely to start at the position of {@code counts}. If the
+     * leader is heard but asks for no refresh of many inserts, it is asking the other copy.
+     */
+    private boolean isHeld(LocalCounts counts, SitePosition committed) {
+      long insertedCount = committed.insertedBaskets() - counts.getPosition().insertedBaskets();
+      return slot.usage.wasAnsweredWithin(HOLD_AFTER_REQUEST)
+          && (insertedCount <= tuning.shortMoveBaskets() / HOLD_LAG_DIVISOR
+              || slot.usage.wasRequestedWithin(tuning.gracePeriod())
+              || !registry.hasBeenListedFor(tuning.gracePeriod()));
     }
 
     /** The version in progress may be a predecessor, whose counts would save a recount. */
@@ -179,15 +184,33 @@ public final class PlanMaintenance {
       Optional<Set<Long>> tierIds = registry.listTierIds();
       tierIds.ifPresent(checkpoints::retainTiers);
       checkpointWrite =
-          runOnFork(
-              job,
-              (fork, _) -> {
-                CheckpointStore store = new CheckpointStore(copy);
-                tierIds.ifPresent(store::retainTiers);
-                store.saveCounts(fork);
-                fork.release();
-              });
+          slot.forkCounts(job)
+              .thenCompose(fork ->
+                  job.submitScan(
+                      fork.getPlan().size(),
+                      _ -> {
+                        CheckpointStore store = new CheckpointStore(copy);
+                        tierIds.ifPresent(store::retainTiers);
+                        store.saveCounts(fork);
+                        fork.release();
+                        return true;
+                      }));
       return checkpointWrite;
+    }
+
+    /** A step from counts that are being tightened would be taken twice. */
+    private CompletableFuture<?> buildCounts(SitePosition target, Job job) {
+      return registry
+          .fetchPlan(slot)
+          .thenCompose(prepared -> awaitTightening(prepared.plan().getTierId()))
+          .thenCompose(_ -> operations.ensureCounted(slot, target, job));
+    }
+
+    private CompletableFuture<Boolean> awaitTightening(long tierId) {
+      RunningTightening tightening = tighteningsByTier.get(tierId);
+      return tightening == null
+          ? completedFuture(true)
+          : tightening.completion.handle((_, _) -> true);
     }
 
     private CompletableFuture<?> advanceCounts(SitePosition target, Job job) {
@@ -203,38 +226,19 @@ public final class PlanMaintenance {
           .thenCompose(advanced -> advanced ? completedFuture(true) : tightenBounds(target, job));
     }
 
-    private CompletableFuture<Boolean> tightenBounds(SitePosition target, Job job) {
-      return runOnFork(job, (fork, context) -> fork.tightenBounds(target, context))
-          .thenComposeAsync(fork -> repeatRefreshes(fork, job), copy.getLoop())
-          .thenComposeAsync(counts -> slot.replaceCounts(job, counts), copy.getLoop())
-          .thenApply(_ -> true);
-    }
-
-    /** Repeats the refreshes that the fork has missed, so that the next one need not. */
-    private CompletableFuture<LocalCounts> repeatRefreshes(LocalCounts fork, Job job) {
-      return slot.useCounts(
-              job,
-              counts -> completedFuture(SitePosition.max(counts.getPosition(), fork.getPosition())))
-          .thenCompose(position ->
-              job.submitScan(
-                  fork.getPlan().size(),
-                  context -> {
-                    fork.moveTo(position, true, context);
-                    return fork;
-                  }));
-    }
-
-    /** Applies {@code action} to a fork, so that refreshes continue on the slot's counts. */
-    private CompletableFuture<LocalCounts> runOnFork(
-        Job job, BiConsumer<LocalCounts, ScanContext> action) {
-      return slot.forkCounts(job)
-          .thenCompose(fork ->
-              job.submitScan(
-                  fork.getPlan().size(),
-                  context -> {
-                    action.accept(fork, context);
-                    return fork;
-                  }));
+    /** Its job has the class of {@code waiter}, but outlasts the slot. */
+    private CompletableFuture<Boolean> tightenBounds(SitePosition target, Job waiter) {
+      long tierId = slot.getPlan().getTierId();
+      if (tighteningsByTier.containsKey(tierId)) {
+        return awaitTightening(tierId);
+      }
+      Job job = copy.createJob(waiter.getWorkClass());
+      CompletableFuture<Boolean> completion =
+          new TierTightening(copy, registry, operations, slot, job)
+              .tightenBounds(target)
+              .whenCompleteAsync((_, _) -> tighteningsByTier.remove(tierId), copy.getLoop());
+      tighteningsByTier.put(tierId, new RunningTightening(job, completion));
+      return completion;
     }
   }
 }

@@ -9,6 +9,7 @@ import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.site.border.counters.Report;
 import io.bordermine.site.border.resources.CountMove;
 import io.bordermine.site.border.resources.Job;
+import io.bordermine.site.border.resources.PreparedPlan;
 import io.bordermine.site.border.resources.ProcessMemory.ReportPermit;
 import java.util.Objects;
 import java.util.Optional;
@@ -197,18 +198,28 @@ public final class PlanOperations {
             slot.awaitCounts(
                 job,
                 builder ->
-                    new CountBuilder(
-                            copy,
-                            plan,
-                            position,
-                            builder,
-                            new BuildReservation(
-                                copy.shared().memory,
-                                plan.plan(),
-                                builder,
-                                registry.computeDistinctBytes()))
+                    createBuilder(plan, position, builder)
                         .buildCounts(registry.listCountedSlots())))
         .thenApply(_ -> true);
+  }
+
+  /** Brings {@code counts}, which no slot owns, to the plan of {@code slot} at {@code position}. */
+  CompletableFuture<LocalCounts> deriveCounts(
+      LocalCounts counts, PlanSlot slot, SitePosition position, Job job) {
+    return slot.version == counts.getPlan().getVersion()
+        ? moveCounts(counts, position, job)
+        : createBuilder(Objects.requireNonNull(slot.findPlan()), position, job)
+            .buildCounts(Optional.of(counts), registry.listCountedSlots());
+  }
+
+  private CountBuilder createBuilder(PreparedPlan plan, SitePosition position, Job job) {
+    return new CountBuilder(
+        copy,
+        plan,
+        position,
+        job,
+        new BuildReservation(
+            copy.shared().memory, plan.plan(), job, registry.computeDistinctBytes()));
   }
 
   private static boolean isEmpty(PlanSlot slot) {

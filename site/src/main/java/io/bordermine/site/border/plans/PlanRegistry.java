@@ -37,6 +37,9 @@ public final class PlanRegistry {
    */
   private static final double MAX_GRACE_CAPACITY_SHARE = 0.25;
 
+  /** A leader lists its plans every 5 s, so a longer interval is a disconnection. */
+  private static final Duration MAX_LISTING_INTERVAL = Duration.ofSeconds(8);
+
   private final CopyContext copy;
   private final LongConsumer chainRequester;
   private final ProcessMemory.Reservation reservation;
@@ -45,10 +48,18 @@ public final class PlanRegistry {
   /** For each slot with a running fetch timer, the attempt that it waits for. */
   private final Map<PlanSlot, CompletableFuture<PreparedPlan>> fetches = new HashMap<>();
 
+  private List<Long> activeVersions = List.of();
+  private long lastListingNanos;
+
+  /** The time of the first listing after the last disconnection. */
+  private long connectionNanos;
+
   public PlanRegistry(CopyContext copy, LongConsumer chainRequester) {
     this.copy = copy;
     this.chainRequester = chainRequester;
     this.reservation = copy.shared().memory.createReservation();
+    lastListingNanos = copy.getLoop().nanoTime();
+    connectionNanos = lastListingNanos;
   }
 
   /** Keeps the slot of {@code version} until {@code operation} has completed. */
@@ -79,13 +90,41 @@ public final class PlanRegistry {
     return List.copyOf(slots.values());
   }
 
+  /** Follows the leader's order of the active versions, which begins with the smallest. */
+  List<PlanSlot> listSlotsByPriority() {
+    return Stream.concat(activeVersions.stream().map(slots::get), slots.values().stream())
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  boolean hasTier(long tierId) {
+    return slots.values().stream()
+        .anyMatch(slot -> slot.findPlan() != null && slot.getPlan().getTierId() == tierId);
+  }
+
+  /** Returns whether a leader has been heard throughout the last {@code period}. */
+  boolean hasBeenListedFor(Duration period) {
+    return !isDisconnected() && copy.getLoop().nanoTime() - connectionNanos >= period.toNanos();
+  }
+
+  private boolean isDisconnected() {
+    return copy.getLoop().nanoTime() - lastListingNanos > MAX_LISTING_INTERVAL.toNanos();
+  }
+
   public List<PlanSlot> listCountedSlots() {
     return slots.values().stream().filter(PlanSlot::isCounted).toList();
   }
 
   /** Unlisted plans are dropped only here, so all counts survive an outage of the coordinators. */
   public void acceptActivePlans(ActivePlans plans) {
-    plans.getVersionsList().forEach(this::openSlot);
+    if (isDisconnected()) {
+      connectionNanos = copy.getLoop().nanoTime();
+      listCountedSlots().forEach(slot -> slot.usage.recordReconnection());
+    }
+    lastListingNanos = copy.getLoop().nanoTime();
+    activeVersions = plans.getVersionsList();
+    activeVersions.forEach(this::openSlot);
     slots.forEach((version, slot) ->
         slot.usage.recordListing(
             plans.getVersionsList().contains(version),
@@ -139,10 +178,47 @@ public final class PlanRegistry {
 
   private void dropInactiveSlots(Predicate<PlanSlot> condition) {
     for (PlanSlot slot : listSlots()) {
-      if (!slot.usage.isActive() && !slot.usage.isInUse() && condition.test(slot)) {
+      if (slot.usage.isActive() || slot.usage.isInUse() || !condition.test(slot)) {
+        continue;
+      }
+      List<PlanSlot> dependents = listDependentSlots(slot);
+      if (dependents.isEmpty()) {
         dropSlot(slot);
       }
+      // Only its plan tells whether an active version derives from this one.
+      for (PlanSlot dependent : dependents) {
+        var _ = fetchPlan(dependent);
+      }
     }
+  }
+
+  /**
+   * Returns the uncounted active versions whose closest source is, or may be, {@code source}. A
+   * standby derives a version only after the leader has stopped listing its predecessor.
+   */
+  private List<PlanSlot> listDependentSlots(PlanSlot source) {
+    if (!source.isCounted() && !source.isCounting()) {
+      return List.of();
+    }
+    List<PlanSlot> closerSources =
+        listCountedSlots().stream().filter(slot -> isSuccessor(slot, source)).toList();
+    // A plan that this copy refuses never becomes known.
+    boolean mayPrecedeUnknownPlan =
+        source.usage.wasListedWithin(copy.getTuning().gracePeriod())
+            && closerSources.stream()
+                .noneMatch(closer -> closer.getPlan().getTierId() == source.getPlan().getTierId());
+    return slots.values().stream()
+        .filter(slot -> slot.usage.isActive() && !slot.isCounted())
+        .filter(slot ->
+            slot.findPlan() == null
+                ? mayPrecedeUnknownPlan
+                : isSuccessor(slot, source)
+                    && closerSources.stream().noneMatch(closer -> isSuccessor(slot, closer)))
+        .toList();
+  }
+
+  private static boolean isSuccessor(PlanSlot slot, PlanSlot predecessor) {
+    return slot.version != predecessor.version && slot.getPlan().isBuiltFrom(predecessor.version);
   }
 
   /**
@@ -152,6 +228,7 @@ public final class PlanRegistry {
   boolean isSuperseded(PlanSlot slot) {
     PreparedPlan prepared = slot.findPlan();
     if (prepared == null
+        || slot.usage.mayBeCatchUpBase()
         || slots.values().stream().anyMatch(other -> other.usage.needsBase(slot.version))) {
       return false;
     }

@@ -2,6 +2,7 @@ package io.bordermine.site.border.plans;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.site.border.resources.Failures;
 import io.bordermine.site.border.resources.Job;
@@ -30,9 +31,10 @@ public final class PlanSlot {
   /** The job belongs to the slot, so it outlasts the requests that wait for it. */
   private record Counting(Job job, CompletableFuture<?> completion) implements State {}
 
-  private record Counted(LocalCounts counts, long byteSize, Object origin) implements State {
+  private record Counted(LocalCounts counts, long byteSize, Object origin, SitePosition position)
+      implements State {
     Counted(LocalCounts counts) {
-      this(counts, counts.getByteSize(), counts.getOrigin());
+      this(counts, counts.getByteSize(), counts.getOrigin(), counts.getPosition());
     }
   }
 
@@ -87,6 +89,11 @@ public final class PlanSlot {
     return state instanceof Counted counted ? counted.byteSize : 0;
   }
 
+  /** Returns the position of a counted slot before the operation in progress. */
+  SitePosition getPosition() {
+    return ((Counted) state).position;
+  }
+
   /** Returns the key of a counted slot. */
   SharingKey getSharingKey() {
     return new SharingKey(getPlan().getTierId(), ((Counted) state).origin);
@@ -128,6 +135,13 @@ public final class PlanSlot {
     };
   }
 
+  /** Completes once no build is in progress, whatever its outcome. */
+  CompletableFuture<?> awaitBuild(Job waiter) {
+    return state instanceof Counting counting
+        ? waiter.awaitJob(counting.job, counting.completion).handle((_, _) -> true)
+        : completedFuture(true);
+  }
+
   /** Gives {@code operation} exclusive use of the counts, after all earlier operations. */
   public <T> CompletableFuture<T> useCounts(
       Job job, Function<LocalCounts, CompletableFuture<T>> operation) {
@@ -158,14 +172,14 @@ public final class PlanSlot {
     return useCounts(job, counts -> job.submitUpdate(0, _ -> counts.fork()));
   }
 
-  CompletableFuture<?> replaceCounts(Job job, LocalCounts replacement) {
-    return useCounts(
-        job,
-        replaced -> {
-          changeState(new Counted(replacement));
-          releaseCounts(replaced);
-          return completedFuture(true);
-        });
+  /** Call it within {@link #useCounts}. */
+  void replaceCounts(LocalCounts replacement) {
+    if (state instanceof Counted replaced) {
+      changeState(new Counted(replacement));
+      releaseCounts(replaced.counts);
+    } else {
+      releaseCounts(replacement);
+    }
   }
 
   /** Frees the counts. An operation that is using them still finishes. */

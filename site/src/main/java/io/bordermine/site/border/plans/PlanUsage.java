@@ -2,11 +2,15 @@ package io.bordermine.site.border.plans;
 
 import io.bordermine.runtime.EventLoop;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /**
  * What the coordinator's messages say about its need for one plan version. Confined to the loop.
  */
 final class PlanUsage {
+  /** The leader asks a site that has returned for the largest tier last. */
+  private static final Duration CATCH_UP_PERIOD = Duration.ofMinutes(2);
+
   private final EventLoop loop;
   private int requestCount;
   private long lastRequestNanos;
@@ -17,6 +21,7 @@ final class PlanUsage {
   private boolean active;
   private boolean reached;
   private long baseVersion;
+  private OptionalLong reconnectionNanos = OptionalLong.empty();
 
   PlanUsage(EventLoop loop) {
     this.loop = loop;
@@ -43,6 +48,18 @@ final class PlanUsage {
     everListed |= listed;
     active = isActive;
     reached |= isActive;
+  }
+
+  /** Records that the copy had this version's counts when it heard a leader again. */
+  void recordReconnection() {
+    reconnectionNanos = OptionalLong.of(loop.nanoTime());
+  }
+
+  /** Returns whether the site may be catching up from this version after a disconnection. */
+  boolean mayBeCatchUpBase() {
+    return listed
+        && reconnectionNanos.isPresent()
+        && loop.nanoTime() - reconnectionNanos.getAsLong() < CATCH_UP_PERIOD.toNanos();
   }
 
   /** Records that the site is moving here from {@code version}. */
