@@ -194,10 +194,26 @@ class RepeatedCountingTest {
     Plan grown = trackPair(items, 2);
     listPlans(List.of(grown), List.of(items), 20);
     double bothBytes = getCountBytes();
+    long updatedCount = getUpdatedBaskets();
     assertAdvance(items, from, grown);
+    assertEquals(updatedCount, getUpdatedBaskets());
     assertEquals(1000, coordinator.getScannedBaskets("recount"));
     listPlans(List.of(grown), List.of(), 10);
     assertTrue(getCountBytes() < bothBytes);
+  }
+
+  @Test
+  void droppedVersionIsDerivedFromItsSuccessor() {
+    log.insertBatch(nCopies(200, Set.of("i0", "i1", "i2", "new")));
+    SitePosition from = log.getHead();
+    long[] pairs = {Plan.createKey(3, 0), Plan.createKey(3, 1)};
+    int[] addedIndexes = IntStream.rangeClosed(ITEM_COUNT + 1, ITEM_COUNT + 3).toArray();
+    Plan grown = extendPlan(items, List.of("new"), pairs, addedIndexes, TIER_ID);
+    listPlans(List.of(grown), List.of(items), 10);
+    insertBatch();
+    assertAdvance(items, from, grown);
+    coordinator.assertRefresh(items, from, log.insertBatch(nCopies(5, Set.of("i0", "i2", "new"))));
+    assertEquals(1, coordinator.getScanCount());
   }
 
   @Test

@@ -158,6 +158,41 @@ public final class BorderCounts {
   }
 
   /**
+   * Turns the counters of {@code plan} into those of its predecessor {@code base}.
+   *
+   * @param polledJoins the indexes in {@code plan} of the joins of {@code base}
+   */
+  public void revertSteps(Plan plan, Plan base, BitSet polledJoins) {
+    BitSet extendedRows = new BitSet();
+    findExtendedPrefixes(base, plan).stream()
+        .flatMap(prefix -> IntStream.range(plan.getChildStart(prefix), plan.getChildEnd(prefix)))
+        .forEach(offset -> extendedRows.set(plan.getChild(offset)));
+    explicit.retainKeys(extendedRows, base::isJoin);
+    implicit.removeSuspects(key -> !base.isJoin(key));
+    CountList absent = new CountList();
+    for (int index = base.size(); index < plan.size(); index++) {
+      int count = tracked.add(index, -tracked.get(index));
+      long key = Plan.createKey(plan.getParent(index), plan.getItem(index));
+      if (plan.getParent(index) == Plan.ROOT) {
+        untrackedItems.addItem(plan.getItemNames().get(plan.getItem(index)), count);
+      } else if (polledJoins.get(index)
+          && count > 0
+          && explicit.addIfPresent(key, count) == CandidateTable.ABSENT) {
+        absent.add(key, count);
+      }
+    }
+    explicit.insertAll(absent.toVector());
+    quota = base.getQuota(getTrackedCount(Plan.ROOT));
+  }
+
+  /** Returns the itemsets whose children have joins in {@code plan} that {@code base} lacks. */
+  private static BitSet findExtendedPrefixes(Plan base, Plan plan) {
+    BitSet prefixes = new BitSet();
+    plan.findAddedExpansions(base).stream().map(plan::getParent).forEach(prefixes::set);
+    return prefixes;
+  }
+
+  /**
    * Adds ({@code sign} 1) or removes ({@code sign} -1) the counts of baskets. Returns the change.
    */
   public Report updateCounts(SparseVector differences, CountList itemDifferences, int sign) {
@@ -237,8 +272,7 @@ public final class BorderCounts {
         return bound;
       }
     }
-    BitSet extendedPrefixes = new BitSet();
-    plan.findAddedExpansions(base).stream().map(plan::getParent).forEach(extendedPrefixes::set);
+    BitSet extendedPrefixes = findExtendedPrefixes(base, plan);
     if (quota >= baseQuota) {
       long bound =
           total[0] + extendedPrefixes.stream().mapToLong(prefix -> countJoins(plan, prefix)).sum();

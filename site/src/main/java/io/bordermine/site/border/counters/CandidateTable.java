@@ -7,6 +7,9 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -92,6 +95,21 @@ public final class CandidateTable {
   void retainAbove(int watermark) {
     for (int blockIndex = 0; blockIndex < blocks.length; blockIndex++) {
       setBlock(blockIndex, blocks[blockIndex].retainAbove(watermark));
+    }
+  }
+
+  /** Removes those keys of {@code parents} that {@code isRetained} rejects. */
+  void retainKeys(BitSet parents, LongPredicate isRetained) {
+    for (int parent = parents.nextSetBit(0); parent >= 0; ) {
+      int blockIndex = parent >> BLOCK_BITS;
+      Block block = getBlock(blockIndex);
+      if (block.size() > 0) {
+        setBlock(
+            blockIndex,
+            block.retainKeys(
+                blockIndex, key -> !parents.get(Plan.getKeyParent(key)) || isRetained.test(key)));
+      }
+      parent = parents.nextSetBit((blockIndex + 1) << BLOCK_BITS);
     }
   }
 
@@ -298,9 +316,24 @@ public final class CandidateTable {
 
     /** Returns this block without the counts at or below {@code watermark}. */
     Block retainAbove(int watermark) {
+      return retainOffsets(offset -> counts.get(offset) > watermark);
+    }
+
+    Block retainKeys(int blockIndex, LongPredicate isRetained) {
+      BitSet retained = new BitSet();
+      for (int row = 0, offset = 0; row < BLOCK_ROWS; row++) {
+        for (int end = offsets.get(row + 1); offset < end; offset++) {
+          long key = Plan.createKey(blockIndex * BLOCK_ROWS + row, items.get(offset));
+          retained.set(offset, isRetained.test(key));
+        }
+      }
+      return retainOffsets(retained::get);
+    }
+
+    private Block retainOffsets(IntPredicate isRetained) {
       int retainedSize = 0;
       for (int offset = 0; offset < size(); offset++) {
-        retainedSize += counts.get(offset) > watermark ? 1 : 0;
+        retainedSize += isRetained.test(offset) ? 1 : 0;
       }
       if (retainedSize == size()) {
         return this;
@@ -308,7 +341,7 @@ public final class CandidateTable {
       Block retained = new Block(retainedSize, items.getMaxValue(), counts.getMaxValue());
       for (int row = 0, offset = 0, next = 0; row < BLOCK_ROWS; row++) {
         for (int end = offsets.get(row + 1); offset < end; offset++) {
-          if (counts.get(offset) > watermark) {
+          if (isRetained.test(offset)) {
             retained.items.set(next, items.get(offset));
             retained.counts.set(next++, counts.get(offset));
           }

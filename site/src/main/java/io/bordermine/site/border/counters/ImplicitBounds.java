@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.BitSet;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -215,9 +215,9 @@ public final class ImplicitBounds {
     }
   }
 
-  /** Does the same for all candidates of {@code parents}. */
-  public void removeSuspects(BitSet parents) {
-    suspects.keySet().removeIf(key -> parents.get(Plan.getKeyParent(key)));
+  /** Does the same for all keys that match {@code condition}. */
+  public void removeSuspects(LongPredicate condition) {
+    suspects.keySet().removeIf(condition);
     cachedMaxSuspectBound = UNKNOWN;
   }
 

@@ -85,6 +85,11 @@ final class ItemCounts {
     return addCount(code, -counters.get(code));
   }
 
+  /** Reverses {@link #removeItem}. The plan that has tracked the item holds its code. */
+  void addItem(String name, int count) {
+    addCount(dictionary.findCode(name), count);
+  }
+
   /** Adds {@code sign} times the {@code differences}, and returns the changes of the excesses. */
   SortedMap<String, Long> updateCounts(CountList differences, int sign, long quota) {
     var changes = new ExcessChanges();

@@ -36,11 +36,16 @@ record CountBuilder(
   private record StartedStep(LocalCounts counts, LocalCounts.Step step) {}
 
   /**
-   * Starts from the closest predecessor or a checkpoint, else from nothing. Call it on the loop.
+   * Starts from a later version of the tier, the closest predecessor or a checkpoint, else from
+   * nothing. Call it on the loop.
    */
   CompletableFuture<LocalCounts> buildCounts(List<PlanSlot> countedSlots) {
-    return job.submitUpdate(0, _ -> findPredecessor(countedSlots))
-        .thenComposeAsync(this::forkCounts, copy.getLoop())
+    return forkCounts(findSuccessor(countedSlots))
+        .thenCompose(successor ->
+            successor.isPresent()
+                ? submitReversal(successor.get())
+                : job.submitUpdate(0, _ -> findPredecessor(countedSlots))
+                    .thenComposeAsync(this::forkCounts, copy.getLoop()))
         .thenComposeAsync(predecessor -> buildCounts(predecessor, countedSlots), copy.getLoop());
   }
 
@@ -59,6 +64,26 @@ record CountBuilder(
             copy.getLoop())
         .thenCompose(step -> step.map(this::submitScan).orElseGet(this::submitRecount))
         .whenCompleteAsync((_, _) -> reservation.release(), copy.getLoop());
+  }
+
+  /** A new leader, or a request that turns to the standby, may start at a dropped version. */
+  private Optional<PlanSlot> findSuccessor(List<PlanSlot> countedSlots) {
+    Plan plan = prepared.plan();
+    return countedSlots.stream()
+        .filter(slot ->
+            slot.getPlan().getTierId() == plan.getTierId()
+                && slot.getPlan().getScope().equals(plan.getScope())
+                && slot.getPlan().isBuiltFrom(plan.getVersion()))
+        .min(Comparator.comparingInt(slot -> slot.getPlan().getDeltaCount()));
+  }
+
+  private CompletableFuture<Optional<LocalCounts>> submitReversal(LocalCounts counts) {
+    return job.submitPass(
+        prepared.plan().size(),
+        () -> {
+          counts.revertTo(prepared);
+          return Optional.of(counts);
+        });
   }
 
   private Optional<PlanSlot> findPredecessor(List<PlanSlot> countedSlots) {

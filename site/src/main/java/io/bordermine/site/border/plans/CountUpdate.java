@@ -1,5 +1,6 @@
 package io.bordermine.site.border.plans;
 
+import io.bordermine.core.plan.Plan;
 import io.bordermine.counting.CandidateSink;
 import io.bordermine.counting.CountList;
 import io.bordermine.counting.PlanCounts;
@@ -78,7 +79,7 @@ final class CountUpdate {
             _ -> {},
             candidates -> changeListener.accept(target.resolveCandidates(candidates)));
     prepared.counter().countRows(omittedRows::get, segments, sink, context);
-    target.getImplicitBounds().removeSuspects(omittedRows);
+    target.getImplicitBounds().removeSuspects(key -> omittedRows.get(Plan.getKeyParent(key)));
   }
 
   private void countSegments(List<Segment> segments, int sign, ScanContext context) {

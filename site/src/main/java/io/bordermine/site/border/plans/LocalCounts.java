@@ -585,6 +585,14 @@ public final class LocalCounts {
     resolveOverdueSuspects(context);
   }
 
+  /** Changes to a plan that the current one was built from. It needs no scan. */
+  void revertTo(PreparedPlan predecessor) {
+    Plan base = predecessor.plan();
+    counts.revertSteps(getPlan(), base, prepared.polledJoins().findIndexes(base));
+    peakQuota = Math.max(peakQuota, counts.getQuota());
+    prepared = predecessor;
+  }
+
   private boolean hasMarginFor(Plan successor) {
     long quota = successor.getQuota(getBasketCount());
     return quota >= counts.getQuota()
