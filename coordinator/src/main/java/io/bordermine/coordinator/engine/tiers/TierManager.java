@@ -44,6 +44,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -612,12 +613,15 @@ public final class TierManager {
   }
 
   /**
-   * Lists the versions that both copies of a site should count, and those that they should keep.
+   * Lists the versions that both copies of a site should count, and those that they should keep. A
+   * copy counts them in this order, the smallest first.
    */
   public ActivePlans describePlans() {
-    Set<Long> active = new TreeSet<>();
+    Set<Long> active = new LinkedHashSet<>();
     Set<Long> pending = new TreeSet<>();
-    for (Tier tier : tiers.values()) {
+    List<Tier> sorted = new ArrayList<>(tiers.values());
+    sorted.sort(Comparator.comparingInt(tier -> tier.getCounts().getSettled().size()));
+    for (Tier tier : sorted) {
       // A standby copy would scan its window for each scoped tier, even outside that tier's sites.
       (tier.isServing() && tier.getRole() != TierRole.SCOPED ? active : pending)
           .add(tier.getCounts().getSettled().id());
