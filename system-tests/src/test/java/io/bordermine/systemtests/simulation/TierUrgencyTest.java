@@ -139,7 +139,7 @@ class TierUrgencyTest extends SimulatedClusterTest {
     setWorkerDelay(Duration.ofMillis(200));
     client.insertBatch(0, BULK_LOAD);
     AnswerStream deep = sendDeepQuery();
-    runSeconds(4);
+    runSeconds(2);
     assertTrue(cancelledIds.contains(pollId));
     assertTrue(
         listDeepRequestsFrom(start).stream().allMatch(sent -> sent.request().getId() == pollId));
@@ -156,7 +156,7 @@ class TierUrgencyTest extends SimulatedClusterTest {
     setWorkerDelay(Duration.ofMillis(200));
     client.insertBatch(0, BULK_LOAD);
     AnswerStream deep = sendDeepQuery();
-    runSeconds(9);
+    runSeconds(2);
     assertFalse(deep.hasEnded());
     cluster.simulation.waitUntil(deep::hasEnded, Duration.ofSeconds(3));
     assertEquals(4300, deep.getCounts().get("jam tea"));
@@ -183,7 +183,7 @@ class TierUrgencyTest extends SimulatedClusterTest {
     client.insertBatch(0, "5x rye");
     runSeconds(5);
     AnswerStream deep = sendDeepQuery();
-    runSeconds(3);
+    runSeconds(2);
     assertTrue(requests.size() > start);
     assertEquals(List.of(), listDeepRequestsFrom(start));
 

@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.engine.contributions;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.sites.Site;
 import java.time.Duration;
@@ -30,8 +32,11 @@ final class CatchUps {
 
   /** Records that {@code site} should wait, and returns false from {@code timeout} on. */
   boolean holdSite(Site site, Duration timeout) {
-    return !context.hasElapsed(
-        holdStartNanosBySite.computeIfAbsent(site, _ -> context.nanoTime()), timeout);
+    if (!isHeld(site)) {
+      holdStartNanosBySite.put(site, context.nanoTime());
+      context.metrics().heldCatchUps().increment();
+    }
+    return !context.hasElapsed(requireNonNull(holdStartNanosBySite.get(site)), timeout);
   }
 
   boolean isHeld(Site site) {

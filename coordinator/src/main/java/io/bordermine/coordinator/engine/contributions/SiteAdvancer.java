@@ -53,8 +53,11 @@ public final class SiteAdvancer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(700);
   private static final Duration LARGE_PLAN_RETRY_DELAY = Duration.ofSeconds(3);
 
-  /** A smaller tier that is refused, or gets one bulk load after another, delays no longer. */
-  private static final Duration SMALLER_TIER_TIMEOUT = Duration.ofSeconds(10);
+  /**
+   * By then a smaller tier's reply is mostly on a slow link, and the site's cores would be idle. It
+   * may also be refused, or get one bulk load after another.
+   */
+  private static final Duration SMALLER_TIER_TIMEOUT = Duration.ofSeconds(3);
 
   /** After an outage, the copies of a site reconnect within this time of each other. */
   private static final Duration PREFERRED_COPY_TIMEOUT = Duration.ofMillis(1200);
