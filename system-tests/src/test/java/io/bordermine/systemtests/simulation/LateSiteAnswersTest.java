@@ -66,6 +66,30 @@ class LateSiteAnswersTest extends SimulatedClusterTest {
   }
 
   @Test
+  void stepsOfAQueryGiveItsLateSiteNoFurtherTime() {
+    client.queryCounts("10%");
+    dropCounts(1);
+    client.insertBatch(0, "oil");
+    client.insertBatch(1, "999x oil rye");
+
+    AnswerStream query = sendQuery(AllowLag.SLOW, true);
+
+    assertWait(1800, 2200, query::hasEnded);
+    assertConvergedWithout(FIRST_SITE, query);
+  }
+
+  @Test
+  void buildGivesASilentSiteNoFurtherTime() {
+    runSeconds(2);
+    cluster.sites.getFirst().nodes().forEach(node -> node.machine.pause());
+
+    AnswerStream query = sendQuery(AllowLag.SLOW, true);
+
+    assertWait(1800, 2700, query::hasEnded);
+    assertConvergedWithout(FIRST_SITE, query);
+  }
+
+  @Test
   void queryWithoutLagWaitsForALateSiteEvenIfItStopsWhenConverged() {
     settleStepWithoutFirstSite();
 

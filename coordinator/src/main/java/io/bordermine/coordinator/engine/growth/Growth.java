@@ -27,7 +27,9 @@ import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +66,10 @@ public final class Growth {
   private final SiteAdvancer advancer;
   private final Listener listener;
   private final BulkBacklogs backlogs;
+
+  /** The probe round of the last query that has found a site late, and then needed a step. */
+  private final Map<String, Long> lateRoundsBySite = new HashMap<>();
+
   private Phase phase = new Idle();
   private StepTimer timer;
   private Priority priority = Priority.BACKGROUND;
@@ -489,13 +495,32 @@ public final class Growth {
     }
   }
 
+  /** Records that the query with {@code probeRound} has waited long enough for {@code sites}. */
+  public void recordLateSites(List<String> sites, long probeRound) {
+    sites.forEach(site -> lateRoundsBySite.merge(site, probeRound, Math::max));
+  }
+
+  /** A site that has counted nothing has caught up with the query once it answers its probe. */
+  private boolean isOverdue(Site site) {
+    Long round = lateRoundsBySite.get(site.getName());
+    Contribution contribution = counts.getContributions().get(site);
+    return round != null
+        && contribution != null
+        && listener.isAwaited()
+        && !(contribution.getSummedState().version().isEmpty()
+                ? site.getVerified()
+                : contribution.position())
+            .isFresh(round);
+  }
+
   /** Enters the next phase if the sites have completed this one. */
   public void checkProgress() {
     if (phase instanceof Predicting predicting) {
       predicting.speculation().dropUnreachableSites();
     }
 
-    if (phase instanceof Preparing preparing && preparing.barrier().isPassed(priority)) {
+    if (phase instanceof Preparing preparing
+        && preparing.barrier().isPassed(priority, this::isOverdue)) {
       // One dense part of the plan must not make all later steps small.
       maxExpansions = Math.min(MAX_EXPANSIONS, STEP_RATIO * maxExpansions);
       timer.endStage("all prepared");
@@ -503,7 +528,7 @@ public final class Growth {
       startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));
     }
     if (phase instanceof Advancing advancing
-        && advancing.barrier().isPassed(priority)
+        && advancing.barrier().isPassed(priority, this::isOverdue)
         && (listener.isAwaited() || !backlogs.hasAwaitedSite())
         && counts.prepareNewestBounds()) {
       advancing.preparation().ifPresent(Call::cancel);

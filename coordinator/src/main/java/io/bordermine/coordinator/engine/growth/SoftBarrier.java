@@ -63,6 +63,11 @@ public final class SoftBarrier {
 
   /** With {@link Priority#WARM}, late sites get about as long as a query gives them. */
   public boolean isPassed(Priority priority) {
+    return isPassed(priority, _ -> false);
+  }
+
+  /** A site that {@code isOverdue} has had its time before this barrier, and gets no timeout. */
+  boolean isPassed(Priority priority, Predicate<Site> isOverdue) {
     if (context.nanoTime() - nextScanNanos < 0
         && remainingSites.stream()
             .anyMatch(site -> isPending.test(site) && !site.isUnreachable())) {
@@ -81,10 +86,12 @@ public final class SoftBarrier {
       medianNanos = OptionalLong.of(now - startNanos);
     }
     nextScanNanos = now + SCAN_INTERVAL_NANOS_PER_SITE * remainingSites.size();
-    return awaited.isEmpty()
-        || (medianNanos.isPresent()
-            && now - startNanos
-                > computeTimeoutNanos(priority, lateBaskets) + awaited.size() * delayPerSiteNanos);
+    if (awaited.isEmpty() || medianNanos.isEmpty()) {
+      return awaited.isEmpty();
+    }
+    long timeoutNanos =
+        awaited.stream().allMatch(isOverdue) ? 0 : computeTimeoutNanos(priority, lateBaskets);
+    return now - startNanos > timeoutNanos + awaited.size() * delayPerSiteNanos;
   }
 
   private long computeTimeoutNanos(Priority priority, long lateBaskets) {

@@ -12,6 +12,7 @@ import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
 import io.bordermine.coordinator.engine.tiers.Tier;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -61,6 +62,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private @Nullable Lag convergedLag;
 
   private boolean subsetReplaced;
+  private long notifiedTierId;
   private boolean isFirstEvaluation = true;
 
   private enum State {
@@ -185,12 +187,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     Tier tier =
         sources.tiers().findServingTiers(getCurrentDemand()).stream()
             .findFirst()
-            .or(() ->
-                sources.tiers().getTiers().stream()
-                    .filter(other ->
-                        !other.isServing()
-                            && other.getCounts().getSpace().equals(getCurrentDemand().space()))
-                    .max(Comparator.comparingDouble(Tier::getSupport)))
+            .or(this::findBuildingTier)
             .orElse(null);
     if (tier == null) {
       List<Tier> outdated = demand.listOutdatedBuildSources();
@@ -208,6 +205,13 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     };
   }
 
+  private Optional<Tier> findBuildingTier() {
+    return sources.tiers().getTiers().stream()
+        .filter(tier ->
+            !tier.isServing() && tier.getCounts().getSpace().equals(getCurrentDemand().space()))
+        .max(Comparator.comparingDouble(Tier::getSupport));
+  }
+
   @Override
   void takeStep() {
     var _ = getMinimumCut();
@@ -218,6 +222,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
       demand.resumeIfBasketsAreCounted();
     } else if (serving.isEmpty()) {
       demand.declareIfReady();
+      recordSilentSites();
     } else if (isWaiting()) {
       awaitFinalAnswer(serving);
       earlySnapshot.takeIfDue(serving.getFirst());
@@ -228,6 +233,21 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     demand.updateFromTiers();
     if (isWaiting() && !query.exactOnly()) {
       approximations.sendIfChanged(serving);
+    }
+  }
+
+  /** Tells the tier that is being built for the query which sites have missed its probe. */
+  private void recordSilentSites() {
+    if (isPastSlowSiteDelay()
+        && query.allowLag() != QueryEngine.AllowLag.NONE
+        && !haveReachableSitesAnswered()) {
+      findBuildingTier()
+          .filter(tier -> tier.getId() != notifiedTierId)
+          .ifPresent(tier -> {
+            notifiedTierId = tier.getId();
+            tier.recordLateSites(
+                SiteDirectory.listNames(sites, site -> !hasAnsweredProbe(site)), probeRound);
+          });
     }
   }
 
@@ -373,6 +393,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
           // A step would wait for that majority, whose counts may make it unnecessary.
           if (isSmallest && !lag.isMajority()) {
             demand.setDeclared(basis.needsGrowth());
+            tier.recordLateSites(demand.isDeclared() ? lag.listLateSites() : List.of(), probeRound);
           }
           if (lag.permitsExact() && basis.isExact()) {
             sendExactAnswer(basis, lag);

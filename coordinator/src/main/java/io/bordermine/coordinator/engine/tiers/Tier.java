@@ -221,6 +221,11 @@ public final class Tier implements PersistentTier {
     return growth.isWaitingFor(site);
   }
 
+  /** Lets the steps that a query awaits settle without the {@code sites} that it has found late. */
+  public void recordLateSites(List<String> sites, long probeRound) {
+    growth.recordLateSites(sites, probeRound);
+  }
+
   public void markUsed() {
     usage.recordUse(isServing());
   }
