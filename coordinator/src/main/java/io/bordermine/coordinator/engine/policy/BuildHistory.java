@@ -134,10 +134,18 @@ public final class BuildHistory {
                 isAwaited && !hasShrunk(tier) ? decisionCount : -1,
                 clock.getAsLong()));
       } else if (tier.isServing() && !defects.isEmpty()) {
-        defects.computeIfPresent(
-            tier.space(),
-            (_, last) ->
-                tier.support() <= last.support() * TierView.SUPPORT_TOLERANCE ? null : last);
+        clearDefects(tier, finished != null);
+      }
+    }
+  }
+
+  /** A tier in service ends the defects down to its support. Its own failed rebuild must pause. */
+  private void clearDefects(TierView tier, boolean isNew) {
+    Defects last = defects.get(tier.space());
+    if (last != null && tier.support() <= last.support() * TierView.SUPPORT_TOLERANCE) {
+      defects.remove(tier.space());
+      if (!isNew && tier.support() == last.support()) {
+        rebuildNanos.put(tier.id(), clock.getAsLong() + LIFETIME.toNanos());
       }
     }
   }

@@ -317,6 +317,18 @@ class TierPolicyTest {
   }
 
   @Test
+  void failedRebuildIsNotRepeatedAtOnce() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
+    assertTrue(history.allowsRebuild(tiers.getFirst()));
+    history.recordDefect(SearchSpace.DEFAULT, 0.0005, "a site refused its plan", true, false);
+    decideActions();
+    assertFalse(history.allowsRebuild(tiers.getFirst()));
+    nowNanos += Duration.ofMinutes(61).toNanos();
+    decideActions();
+    assertTrue(history.allowsRebuild(tiers.getFirst()));
+  }
+
+  @Test
   void lostTierIsForkedFromAnIntactOneForTheLowestWaitingThreshold() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
     history.recordDefect(SearchSpace.DEFAULT, 0.00002, "a record is corrupt", false, true);
