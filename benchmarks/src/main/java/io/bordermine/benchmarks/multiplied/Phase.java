@@ -130,7 +130,7 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
     return traits.contains(trait);
   }
 
-  /** Returns whether the analysts accept a converged answer. */
+  /** Returns whether the analysts accept a converged answer at the start. */
   boolean hasAbsentSites() {
     return hasTrait(Trait.OUTAGE) || hasTrait(Trait.MASS_RETURN);
   }

@@ -177,6 +177,7 @@ final class PhaseRunner implements AutoCloseable {
       multiplier.updateConditions(
           current -> current.withOffSites(scenarios.topology().selectThirdOfSites()));
       Tasks.sleepUntil(startNanos + phase.computeOffsetNanos(MASS_RETURN_FRACTION));
+      analysts.setOutage(false);
       faults.endOutage();
       markEvent(phase);
     } else if (phase.hasTrait(Trait.MASS_EXPIRY)) {
@@ -328,7 +329,6 @@ final class PhaseRunner implements AutoCloseable {
     System.out.printf("== %s (%.0f s)%n", name, (System.nanoTime() - startNanos) / 1e9);
     System.out.print(WaitTable.formatSamples(samples, scenarios.lowestSupport()));
     System.out.print(WaitTable.formatPhases(samples));
-    System.out.print(RecoveryTimer.formatConvergence(samples));
     System.out.print(WaitTable.formatSlowestQueries(samples, startNanos, getEventAt));
     Distribution millis = writers.summarizeAcknowledgements(startNanos);
     System.out.printf(

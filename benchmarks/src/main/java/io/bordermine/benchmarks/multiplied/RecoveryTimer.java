@@ -5,7 +5,6 @@ import io.bordermine.client.BordermineClient;
 import io.bordermine.client.ClientSettings;
 import io.bordermine.core.BordermineException;
 import io.bordermine.workload.replay.AnalystPool;
-import io.bordermine.workload.replay.Distribution;
 import io.bordermine.workload.replay.QuerySample;
 import io.bordermine.workload.replay.StatusMonitor;
 import io.bordermine.workload.replay.Tasks;
@@ -27,39 +26,6 @@ import tools.jackson.databind.JsonNode;
  */
 record RecoveryTimer(ClientSettings settings, AnalystPool analysts, long eventNanos) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
-  /** Describes the waits for the first converged or exact line, and how the queries ended. */
-  static String formatConvergence(List<QuerySample> samples) {
-    Distribution seconds =
-        Distribution.summarizeValues(samples, RecoveryTimer::computeConvergedSeconds);
-    Distribution exactSeconds =
-        Distribution.summarizeValues(
-            samples.stream().filter(sample -> !endsConverged(sample)).toList(),
-            sample -> sample.getExactMillis() / 1e3);
-    return "  converged or exact line: median %.2f, p99 %.2f, max %.2f; %d ended converged; the others: %.2f, %.2f, %.2f%n"
-        .formatted(
-            seconds.p50(),
-            seconds.p99(),
-            seconds.max(),
-            seconds.count() - exactSeconds.count(),
-            exactSeconds.p50(),
-            exactSeconds.p99(),
-            exactSeconds.max());
-  }
-
-  private static boolean endsConverged(QuerySample sample) {
-    return sample.error() == null
-        && !sample.answers().isEmpty()
-        && !sample.answers().getLast().line().isExact();
-  }
-
-  private static double computeConvergedSeconds(QuerySample sample) {
-    return sample.answers().stream()
-        .filter(answer -> answer.line().converged() || answer.line().isExact())
-        .mapToDouble(answer -> (answer.receivedNanos() - sample.sentNanos()) / 1e9)
-        .findFirst()
-        .orElse(sample.getExactMillis() / 1e3);
-  }
 
   /** Asks for each of {@code supports} in turn, and describes when each answer was complete. */
   String measureRecovery(Phase phase, List<BigDecimal> supports) {

@@ -27,7 +27,7 @@ record Scenarios(
   private static final double THINK_SECONDS = 3;
   private static final BigDecimal DEEP_FACTOR = new BigDecimal("0.4");
   private static final int WARM_UP_TIMEOUT_SECONDS = 600;
-  private static final int RECOVERY_TIMEOUT_SECONDS = 90;
+  private static final int RECOVERY_TIMEOUT_SECONDS = 75;
 
   Scenario createForRealSites() {
     return createScenario(
