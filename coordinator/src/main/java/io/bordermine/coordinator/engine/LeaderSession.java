@@ -200,7 +200,7 @@ final class LeaderSession implements ChildRegistry.Listener {
    * copies get no assignment until the stored tiers have revealed their positions.
    */
   Optional<SiteAssignment> addKnownPosition(SiteAssignment assignment) {
-    if (!tiers.isRestored()
+    if (!tiers.hasStoredPositions()
         && children.getCopies(assignment.getSite()).stream()
             .noneMatch(copy -> copy.status().hasCommitted())) {
       return Optional.empty();
@@ -321,7 +321,7 @@ final class LeaderSession implements ChildRegistry.Listener {
         this::isFollowingCommits);
     // The tiers of an old disk may belong to a history that a site has abandoned. Only a probe from
     // their positions reveals that.
-    if (publisher.isCertain() || tiers.isRestored()) {
+    if (publisher.isCertain() || tiers.hasStoredPositions()) {
       prober.startRequestedRound();
       if (isActive() || !publisher.isCertain() || dispatcher.hasOpenCalls()) {
         prober.probeChangedSites();

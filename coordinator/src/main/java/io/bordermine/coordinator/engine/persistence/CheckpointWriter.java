@@ -28,8 +28,16 @@ final class CheckpointWriter {
   /** Saving sums takes at most the inverse of this fraction of the time of one core. */
   private static final int PAUSE_RATIO = 50;
 
+  /**
+   * A backlog of this multiple of the checkpoint's size does not wait for that pause. It bounds the
+   * time of a restart, and a burst of replies pays for its own checkpoints.
+   */
+  private static final int MAX_BACKLOG_RATIO = 4;
+
   /** A new leader needs its cores for the queries that have waited for it. */
   private static final int TAKEOVER_INTERVAL_COUNT = 6;
+
+  private static final int MIN_TAKEOVER_INTERVAL_COUNT = 2;
 
   private final EngineContext context;
   private final VectorStore vectors;
@@ -48,40 +56,73 @@ final class CheckpointWriter {
   /** The offset from which replies are added to the saved sums, or to those being saved. */
   private long replayOffset;
 
-  private Backlog backlog = Backlog.NONE;
+  /** The record that declares the saved sums complete. */
+  private SiteVector checkpoint = SiteVector.EMPTY;
+
+  /** The last usage all of whose records were written. A restart may still need it. */
+  private Usage writtenUsage;
+
+  private Backlog backlog;
+  private long checkpointBytes;
+  private boolean hasStaleSums;
+  private boolean needsRewrite;
   private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
   private long nextSaveNanos;
+  private long earliestSaveNanos;
   private boolean closed;
 
+  /** What a restart would start from, and the replies that it would add. */
+  record Restored(StoredCheckpoint checkpoint, Backlog backlog) {}
+
+  /**
+   * The part of the log that a restart reads, apart from vectors and forecasts.
+   *
+   * @param oldestOffset the headers from here on are needed
+   * @param replayOffset all records from here on are needed
+   */
+  record Usage(long oldestOffset, long replayOffset, List<SiteVector> records) {}
+
+  /** {@code restored} is null for a tier of this term. */
   CheckpointWriter(
-      EngineContext context, VectorStore vectors, PersistentTier tier, StoredCheckpoint restored) {
+      EngineContext context,
+      VectorStore vectors,
+      PersistentTier tier,
+      @Nullable Restored restored) {
     this.context = context;
     this.vectors = vectors;
     this.tier = tier;
-    sums = SiteVector.decode(restored.getParts());
-    checkpointOffset = sums.isEmpty() ? Long.MAX_VALUE : restored.getManifestOffset();
+    sums =
+        restored == null ? SiteVector.EMPTY : SiteVector.decode(restored.checkpoint().getParts());
+    checkpointOffset =
+        restored == null || sums.isEmpty()
+            ? Long.MAX_VALUE
+            : restored.checkpoint().getManifestOffset();
     replayOffset = checkpointOffset;
-    nextSaveNanos =
-        context.nanoTime()
-            + (sums.isEmpty()
-                ? 0
-                : TAKEOVER_INTERVAL_COUNT * context.tuning().checkpointInterval().toNanos());
+    backlog = restored == null || sums.isEmpty() ? Backlog.NONE : restored.backlog();
+    writtenUsage = new Usage(restored == null ? Long.MAX_VALUE : 0, replayOffset, List.of());
+    long intervalNanos = sums.isEmpty() ? 0 : context.tuning().checkpointInterval().toNanos();
+    nextSaveNanos = context.nanoTime() + TAKEOVER_INTERVAL_COUNT * intervalNanos;
+    earliestSaveNanos = context.nanoTime() + MIN_TAKEOVER_INTERVAL_COUNT * intervalNanos;
   }
 
   PersistentTier getTier() {
     return tier;
   }
 
-  /** Returns the least offset that a restart would read, apart from vectors and forecasts. */
-  long getOldestOffset() {
+  /** Returns the usage of the current records, and of those that they are about to replace. */
+  Stream<Usage> streamUsages() {
+    Usage current = new Usage(getOldestOffset(), replayOffset, streamRecords().toList());
+    if (current.records().stream().allMatch(vectors::isWritten)) {
+      writtenUsage = current;
+    }
+    return Stream.of(current, writtenUsage);
+  }
+
+  private long getOldestOffset() {
     backlog = backlog.add(vectors.takeBacklog(tier.getId()));
     return Math.min(
         streamRecords().mapToLong(SiteVector::oldestOffset).min().orElseThrow(),
         Math.min(checkpointOffset, backlog.oldestOffset()));
-  }
-
-  long getReplayOffset() {
-    return replayOffset;
   }
 
   long countLiveBytes() {
@@ -89,8 +130,9 @@ final class CheckpointWriter {
   }
 
   /** Returns the records of the plans, the manifest and the sums. */
-  Stream<SiteVector> streamRecords() {
-    return Stream.concat(Stream.of(chain, manifest, sums), otherChains.values().stream());
+  private Stream<SiteVector> streamRecords() {
+    return Stream.concat(
+        Stream.of(chain, manifest, sums, checkpoint), otherChains.values().stream());
   }
 
   void saveChanges() {
@@ -99,20 +141,37 @@ final class CheckpointWriter {
       return;
     }
     boolean hasNewStructure = structureRevision != counts.getStructureRevision();
+    // A restart may have to subtract a former vector, which the cleaner is about to delete.
+    hasStaleSums |= hasNewStructure && !manifest.isEmpty();
     if (hasNewStructure
         || !version.equals(counts.getPlan().getVersion())
         || !tier.describe().equals(description)) {
       saveTier(hasNewStructure);
     }
-    if (tier.isServing()
-        && saving.isDone()
-        && !counts.hasManyDeferredExcesses()
-        && context.nanoTime() >= nextSaveNanos) {
-      backlog = backlog.add(vectors.takeBacklog(tier.getId()));
-      if (sums.isEmpty() || backlog.byteCount() >= countLiveBytes()) {
-        saving = saveSums();
-      }
+    if (needsRewrite) {
+      saveAgain();
+    } else if (tier.isServing() && saving.isDone() && isCheckpointDue()) {
+      saving = saveSums();
     }
+  }
+
+  private boolean isCheckpointDue() {
+    if (context.nanoTime() < earliestSaveNanos) {
+      return false;
+    }
+    backlog = backlog.add(vectors.takeBacklog(tier.getId()));
+    boolean isCheap =
+        context.nanoTime() >= nextSaveNanos && !tier.getCounts().hasManyDeferredExcesses();
+    return sums.isEmpty()
+        ? isCheap
+        : hasStaleSums
+            || backlog.byteCount() >= (isCheap ? 1 : MAX_BACKLOG_RATIO) * checkpointBytes;
+  }
+
+  /** Saves everything again after a failed write, as soon as no sums are being saved. */
+  void requestRewrite() {
+    needsRewrite = true;
+    saveAgain();
   }
 
   /** Saves everything again, so that no earlier record is needed. The sums may follow later. */
@@ -120,6 +179,7 @@ final class CheckpointWriter {
     if (closed || !saving.isDone() || tier.getCounts().getPlan().getVersion().isEmpty()) {
       return;
     }
+    needsRewrite = false;
     version = PlanVersion.EMPTY;
     chain = SiteVector.EMPTY;
     otherChains = Map.of();
@@ -133,6 +193,11 @@ final class CheckpointWriter {
 
   private void saveTier(boolean withManifest) {
     TierCounts counts = tier.getCounts();
+    // A record that referred to a lost delta would make the whole tier unreadable.
+    if (!vectors.isReadable(chain)) {
+      version = PlanVersion.EMPTY;
+      chain = SiteVector.EMPTY;
+    }
     if (!version.equals(counts.getPlan().getVersion())) {
       chain = chain.append(vectors.savePayload(counts.getPlan().getChainAfter(version)));
       version = counts.getPlan().getVersion();
@@ -145,6 +210,7 @@ final class CheckpointWriter {
     }
     SiteVector saved = vectors.saveHeader(VectorStore.createHeader(tier.getId()).setTier(stored));
     manifest = withManifest ? saved : manifest;
+    checkpointBytes = countLiveBytes();
   }
 
   private StoredManifest.Builder encodeManifest() {
@@ -165,7 +231,9 @@ final class CheckpointWriter {
 
   private SiteVector saveOtherChain(SharedPlan plan) {
     SiteVector saved = otherChains.get(plan);
-    return saved == null ? vectors.savePayload(plan.getChain()) : saved;
+    return saved == null || !vectors.isReadable(saved)
+        ? vectors.savePayload(plan.getChain())
+        : saved;
   }
 
   private CompletableFuture<Void> saveSums() {
@@ -176,12 +244,14 @@ final class CheckpointWriter {
     checkpointOffset = getOldestOffset();
     replayOffset = Math.min(replayOffset, manifestOffset);
     backlog = Backlog.NONE;
+    hasStaleSums = false;
     return tier.getCounts()
         .copySumsInBackground()
         .thenApplyAsync(CountSums::encodeParts, context.runtime().backgroundWorkers())
         .thenAcceptAsync(parts -> saveParts(parts, manifestOffset), context.loop())
         .handleAsync(
             (_, _) -> {
+              earliestSaveNanos = startNanos + context.tuning().checkpointInterval().toNanos();
               nextSaveNanos =
                   context.nanoTime()
                       + Math.max(
@@ -194,13 +264,15 @@ final class CheckpointWriter {
 
   private void saveParts(List<Reply> parts, long manifestOffset) {
     sums = parts.stream().map(vectors::savePayload).reduce(SiteVector.EMPTY, SiteVector::append);
-    vectors.saveHeader(
-        VectorStore.createHeader(tier.getId())
-            .setCheckpoint(
-                StoredCheckpoint.newBuilder()
-                    .setManifestOffset(manifestOffset)
-                    .setParts(sums.encode())));
+    checkpoint =
+        vectors.saveHeader(
+            VectorStore.createHeader(tier.getId())
+                .setCheckpoint(
+                    StoredCheckpoint.newBuilder()
+                        .setManifestOffset(manifestOffset)
+                        .setParts(sums.encode())));
     checkpointOffset = manifestOffset;
     replayOffset = manifestOffset;
+    checkpointBytes = countLiveBytes();
   }
 }

@@ -4,6 +4,7 @@ import static io.bordermine.coordinator.engine.storage.LogParts.GROUP_COUNT;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.Futures;
+import io.bordermine.coordinator.engine.persistence.CheckpointWriter.Usage;
 import io.bordermine.coordinator.engine.persistence.LiveValues.Value;
 import io.bordermine.coordinator.engine.storage.Chunk;
 import io.bordermine.coordinator.engine.storage.LogSpace;
@@ -297,17 +298,18 @@ final class LogCleaner {
             context.loop());
   }
 
-  private long findLeastOffset(ToLongFunction<CheckpointWriter> getter) {
-    return writers.stream().mapToLong(getter).reduce(vectors.getUnreferencedOffset(), Math::min);
+  private long findLeastOffset(List<Usage> usages, ToLongFunction<Usage> getter) {
+    return usages.stream().mapToLong(getter).reduce(vectors.getUnreferencedOffset(), Math::min);
   }
 
   private LogUsage describeUsage() {
+    List<Usage> usages = writers.stream().flatMap(CheckpointWriter::streamUsages).toList();
     return new LogUsage(
-        findLeastOffset(CheckpointWriter::getOldestOffset),
-        findLeastOffset(CheckpointWriter::getReplayOffset),
+        findLeastOffset(usages, Usage::oldestOffset),
+        findLeastOffset(usages, Usage::replayOffset),
         groups.stream().map(group -> group.inspection.endOffset()).toList(),
         Stream.concat(
-                writers.stream().flatMap(CheckpointWriter::streamRecords),
+                usages.stream().flatMap(usage -> usage.records().stream()),
                 groups.stream().flatMap(group -> group.inspection.used().stream()))
             .toList());
   }

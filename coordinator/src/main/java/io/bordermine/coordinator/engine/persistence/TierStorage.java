@@ -17,8 +17,9 @@ import io.bordermine.coordinator.engine.standby.ReplayedSums;
 import io.bordermine.coordinator.engine.standby.StandbyTier;
 import io.bordermine.coordinator.engine.standby.StandbyTiers;
 import io.bordermine.coordinator.engine.storage.VectorStore;
+import io.bordermine.core.SitePosition;
+import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.LogRecord;
-import io.bordermine.protocol.wire.StoredCheckpoint;
 import io.bordermine.protocol.wire.StoredContribution;
 import io.bordermine.protocol.wire.TierIds;
 import java.time.Duration;
@@ -42,7 +43,7 @@ public final class TierStorage {
   private final SiteDirectory directory;
   private final VectorStore vectors;
   private final Map<Long, CheckpointWriter> writers = new LinkedHashMap<>();
-  private final Map<Long, StoredCheckpoint> restoredCheckpoints = new HashMap<>();
+  private final Map<Long, CheckpointWriter.Restored> restoredCheckpoints = new HashMap<>();
   private final VectorRepair repair;
   private final LogCleaner cleaner;
   private long knownFailureCount;
@@ -66,15 +67,26 @@ public final class TierStorage {
     lastRecoveryNanos = context.nanoTime();
   }
 
-  /** Passes each tier to {@code receiver} on the event loop as soon as its sums are current. */
+  /**
+   * Runs {@code onPositions} when the sites have their stored positions, and then passes each tier
+   * to {@code receiver} as soon as its sums are current. Both run on the event loop.
+   */
   public CompletableFuture<Void> restoreTiers(
       StandbyTiers standby,
       long term,
+      Runnable onPositions,
       BiFunction<TierDescription, TierCounts, PersistentTier> receiver) {
     return standby
         .startLeading(term)
-        .thenCompose(tiers ->
-            Futures.collectAll(tiers.stream().map(tier -> restoreTier(tier, receiver)).toList()))
+        .thenCompose(tiers -> {
+          if (!closed) {
+            tiers.forEach(tier ->
+                tier.getContributions().forEach(logged -> restorePosition(logged.stored())));
+            onPositions.run();
+          }
+          return Futures.collectAll(
+              tiers.stream().map(tier -> restoreTier(tier, receiver)).toList());
+        })
         .thenRunAsync(() -> restored = true, context.loop());
   }
 
@@ -86,7 +98,9 @@ public final class TierStorage {
               if (!closed) {
                 TierCounts counts = createCounts(tier, sums);
                 tier.getForecasts().forEach(vectors::restoreForecast);
-                restoredCheckpoints.put(tier.getId(), tier.getCheckpoint());
+                restoredCheckpoints.put(
+                    tier.getId(),
+                    new CheckpointWriter.Restored(tier.getCheckpoint(), tier.getBacklog()));
                 PersistentTier adopted =
                     receiver.apply(TierDescription.decode(tier.getId(), tier.getStored()), counts);
                 adopted.getScanRouting().preferredNodes().putAll(tier.getPreferredNodes());
@@ -130,11 +144,7 @@ public final class TierStorage {
     StoredContribution stored = logged.stored();
     SiteState state = replayed.decodeState(stored);
     Optional<Site> member = directory.findSite(stored.getSite(), stored.getJoinedVersion());
-    // An earlier leader has verified the position.
-    VerifiedPosition position =
-        member
-            .map(site -> site.acceptVerified(state.position(), stored.getConfirmedMillis()))
-            .orElseGet(() -> new VerifiedPosition(state.position(), 0));
+    VerifiedPosition position = restorePosition(stored);
     Contribution contribution =
         new Contribution(
             state, position, logged.vector(), replayed.findOtherPlan(stored).orElse(null));
@@ -143,27 +153,32 @@ public final class TierStorage {
         () -> counts.addVector(contribution, -1));
   }
 
+  /** An earlier leader has verified the position. */
+  private VerifiedPosition restorePosition(StoredContribution stored) {
+    SitePosition position = Positions.decode(stored.getPosition());
+    return directory
+        .findSite(stored.getSite(), stored.getJoinedVersion())
+        .map(site -> site.acceptVerified(position, stored.getConfirmedMillis()))
+        .orElseGet(() -> new VerifiedPosition(position, 0));
+  }
+
   /** Logs the changes of {@code tiers}, which must precede the replies that depend on them. */
   public void saveChanges(Collection<? extends PersistentTier> tiers) {
-    if (!restored || closed) {
+    if (closed) {
       return;
     }
     for (PersistentTier tier : tiers) {
       writers.computeIfAbsent(tier.getId(), _ -> createWriter(tier)).saveChanges();
     }
-    if (!started) {
+    // The list of tiers would delete those that are still loading.
+    if (restored && !started) {
       started = true;
       saveTierIds();
     }
   }
 
   private CheckpointWriter createWriter(PersistentTier tier) {
-    return new CheckpointWriter(
-        context,
-        vectors,
-        tier,
-        Optional.ofNullable(restoredCheckpoints.remove(tier.getId()))
-            .orElse(StoredCheckpoint.getDefaultInstance()));
+    return new CheckpointWriter(context, vectors, tier, restoredCheckpoints.remove(tier.getId()));
   }
 
   private void saveTierIds() {
@@ -178,7 +193,9 @@ public final class TierStorage {
     CheckpointWriter writer = writers.remove(tier.getId());
     if (writer != null) {
       writer.close();
-      saveTierIds();
+      if (started) {
+        saveTierIds();
+      }
     }
   }
 
@@ -192,7 +209,7 @@ public final class TierStorage {
         && context.hasElapsed(lastRecoveryNanos, FAILURE_BACKOFF)) {
       knownFailureCount = vectors.getWriteFailureCount();
       lastRecoveryNanos = context.nanoTime();
-      writers.values().forEach(CheckpointWriter::saveAgain);
+      writers.values().forEach(CheckpointWriter::requestRewrite);
       saveTierIds();
     }
     vectors

@@ -100,6 +100,24 @@ public final class TierPolicy {
     return actions;
   }
 
+  /**
+   * Returns only the growth that queries of warm thresholds wait for, which is right whichever
+   * other tiers are still loading.
+   */
+  public static List<TierAction> decideGrowth(
+      List<TierView> tiers,
+      Collection<Demand> demands,
+      ClusterView cluster,
+      EngineSettings settings) {
+    List<Demand> warm =
+        demands.stream()
+            .filter(demand -> tiers.stream().anyMatch(tier -> isWarmTier(tier, demand)))
+            .toList();
+    return decideActions(tiers, warm, cluster, settings).stream()
+        .filter(action -> action instanceof TierAction.GrowForQuery)
+        .toList();
+  }
+
   /** Returns the tiers in service that can answer {@code demand}, the cheapest first. */
   public static List<TierView> selectServingTiers(
       List<TierView> tiers, Demand demand, BuildHistory history) {

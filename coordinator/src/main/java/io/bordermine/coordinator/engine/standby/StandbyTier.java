@@ -7,6 +7,7 @@ import io.bordermine.coordinator.engine.standby.ReplayedSums.Change;
 import io.bordermine.coordinator.engine.storage.LogEntry;
 import io.bordermine.coordinator.engine.storage.ReplyLog;
 import io.bordermine.coordinator.engine.storage.SiteVector;
+import io.bordermine.coordinator.engine.storage.VectorStore.Backlog;
 import io.bordermine.protocol.wire.StoredAdvance;
 import io.bordermine.protocol.wire.StoredCheckpoint;
 import io.bordermine.protocol.wire.StoredChunks;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -83,10 +85,12 @@ public final class StandbyTier {
   /** What the running update reads; null unless it only adds changes to finished sums. */
   private @Nullable List<SiteVector> runningRecords;
 
+  private Backlog backlog = Backlog.NONE;
   private boolean planChanged;
   private boolean updating;
   private boolean taken;
   private volatile boolean closed;
+  private volatile boolean aborted;
 
   StandbyTier(
       NodeRuntime runtime,
@@ -135,6 +139,11 @@ public final class StandbyTier {
   /** Returns the last checkpoint, which has no parts if there is none. */
   public StoredCheckpoint getCheckpoint() {
     return Objects.requireNonNullElse(checkpoint, StoredCheckpoint.getDefaultInstance());
+  }
+
+  /** Returns the records that a restart would add to the last checkpoint. */
+  public Backlog getBacklog() {
+    return backlog;
   }
 
   private LoggedContribution getContribution(String site) {
@@ -240,6 +249,7 @@ public final class StandbyTier {
 
   private void addChange(Change change) {
     history.add(change);
+    backlog = backlog.add(Backlog.of(change.records()));
     if (sums != null) {
       pending.add(change);
     }
@@ -250,6 +260,10 @@ public final class StandbyTier {
       checkpoint = added;
       manifestOffsets.removeIf(offset -> offset < added.getManifestOffset());
       history.removeIf(change -> change.offset() <= added.getManifestOffset());
+      backlog =
+          history.stream()
+              .map(change -> Backlog.of(change.records()))
+              .reduce(Backlog.NONE, Backlog::add);
       if (!updating
           && sums != null
           && sums.state() == Future.State.SUCCESS
@@ -272,7 +286,16 @@ public final class StandbyTier {
     firstReplay.complete(null);
   }
 
+  /** Closes the tier, and fails its running update, which a tier copied from it may need. */
+  void abort() {
+    aborted = true;
+    close();
+  }
+
   private void reserveBytes(long byteSize) {
+    if (aborted) {
+      throw new CancellationException("the replay has started again");
+    }
     if (!closed) {
       budget.reserveBytes(id, byteSize);
     }
@@ -339,20 +362,38 @@ public final class StandbyTier {
             CompletableFuture.completedFuture(
                 new ReplayedSums(runtime, log, work, budget.decodingQueue, this::reserveBytes)),
             changes);
+    var timer = new LoadTimer(runtime.loop());
+    SiteVector chain = SiteVector.decode(stored.getChain());
     if (start == null) {
       List<LoggedContribution> summed =
           getContributions().stream().filter(LoggedContribution::isSummed).toList();
       startUpdate(
           empty,
-          replayed -> replayed.addReadableReports(summed),
+          replayed -> {
+            timer.endStage("plan", Stream.of(chain));
+            return replayed
+                .addReadableReports(summed)
+                .thenRun(() ->
+                    timer
+                        .endStage("vectors", summed.stream().map(LoggedContribution::vector))
+                        .logStages(replayed));
+          },
           failure -> planFailure = planChanged ? null : failure);
     } else {
+      SiteVector parts = SiteVector.decode(start.getParts());
       startUpdate(
           empty,
-          replayed ->
-              replayed
-                  .addReplies(SiteVector.decode(start.getParts()))
-                  .thenCompose(_ -> replayed.applyChanges(changes)),
+          replayed -> {
+            timer.endStage("plan", Stream.of(chain));
+            return replayed
+                .addReplies(parts)
+                .thenRun(() -> timer.endStage("checkpoint", Stream.of(parts)))
+                .thenCompose(_ -> replayed.applyChanges(changes))
+                .thenRun(() ->
+                    timer
+                        .endStage("later replies", changes.stream().map(Change::records))
+                        .logStages(replayed));
+          },
           _ -> checkpoint = Objects.equals(start, checkpoint) ? null : checkpoint);
     }
   }

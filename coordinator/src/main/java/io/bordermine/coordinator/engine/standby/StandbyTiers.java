@@ -12,12 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies the reply log as it arrives, so that a follower has every tier when it is elected. A
  * restart takes the same path, from the start of the log. Confined to the event loop.
  */
 public final class StandbyTiers implements LogReplicator.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StandbyTiers.class);
   private static final int MAX_ENTRIES_PER_READ = 1024;
 
   private final NodeRuntime runtime;
@@ -88,6 +91,8 @@ public final class StandbyTiers implements LogReplicator.Listener {
     private final Map<Long, StandbyTier> tiers = new LinkedHashMap<>();
     private @Nullable CompletableFuture<List<StandbyTier>> result;
     private long nextOffset;
+    private long startNanos;
+    private long entryCount;
 
     /** The tiers have all entries before it, and have started on their sums. */
     private long readOffset;
@@ -104,13 +109,14 @@ public final class StandbyTiers implements LogReplicator.Listener {
 
     void close() {
       closed = true;
-      tiers.values().forEach(StandbyTier::close);
+      tiers.values().forEach(StandbyTier::abort);
     }
 
     void readEntries() {
       hasUnreadRecords = reading;
       if (!reading) {
         reading = true;
+        startNanos = entryCount == 0 ? runtime.loop().nanoTime() : startNanos;
         long endOffset = replicator.getLog().getWrittenEnd();
         var _ =
             replicator
@@ -128,8 +134,15 @@ public final class StandbyTiers implements LogReplicator.Listener {
         return;
       }
       entries.forEach(this::applyEntry);
+      entryCount += entries.size();
       boolean isAtEnd = entries.size() < MAX_ENTRIES_PER_READ;
       if (isAtEnd) {
+        if (readOffset == 0 && !tiers.isEmpty()) {
+          LOGGER.info(
+              "Read {} headers of the reply log in {} ms",
+              entryCount,
+              (runtime.loop().nanoTime() - startNanos) / 1_000_000);
+        }
         // Until here, a later checkpoint could have made the work needless.
         readOffset = endOffset;
         if (!tiers.isEmpty() && !budget.hasReplayStarted()) {

@@ -60,6 +60,10 @@ public final class LogReplicator {
   private String followedId = "";
   private boolean leading;
   private boolean current;
+
+  /** The listener follows this copy, which it may do from the start, before any leader is known. */
+  private boolean replaying;
+
   private long lastCurrentNanos;
   private int mergeCount;
   private volatile boolean caughtUp;
@@ -69,7 +73,7 @@ public final class LogReplicator {
 
   /** Receives the changes of a follower's copy. */
   public interface Listener {
-    /** The copy has reached the leader's end before, and has new records. */
+    /** The copy has records that the listener has not seen, and no gap before them. */
     void onRecords();
 
     /** The copy has changed otherwise than at its end. */
@@ -108,6 +112,11 @@ public final class LogReplicator {
       network.listen(LogPeer.SERVICE, loop, server::acceptConnection);
       checkLeader();
       connectPeers();
+    }
+    // After a restart of all coordinators, the tiers load while a leader is elected.
+    if (log.getWrittenEnd() > 0) {
+      replaying = true;
+      changeListener.onRecords();
     }
   }
 
@@ -200,13 +209,15 @@ public final class LogReplicator {
             return;
           }
           if (isComplete) {
+            rewindIfUnrepaired();
             current = true;
+            replaying = true;
             lastCurrentNanos = loop.nanoTime();
             if (!caughtUp) {
               var _ = log.syncWrites().thenRun(() -> caughtUp = true);
             }
           }
-          if (current && listener != null) {
+          if (replaying && listener != null) {
             listener.onRecords();
           }
           loop.schedule(isComplete ? FETCH_INTERVAL : Duration.ZERO, () -> followPeer(fetcher));
@@ -286,11 +297,9 @@ public final class LogReplicator {
   private CompletableFuture<Void> storeReply(LogReply reply, List<LogSegment> divergent) {
     Segments source = new Segments(reply.getSegmentsList());
     Segments own = log.files.getSegments();
-    if (!divergent.isEmpty()
-        || (current && Math.max(reply.getDeletionEnd(), reply.getSegmentStart()) > own.getEnd())) {
-      current = false;
+    if (!divergent.isEmpty() || (replaying && breaksReplay(reply, own))) {
       deletionBasis = source;
-      Optional.ofNullable(listener).ifPresent(Listener::onRewind);
+      rewindListener();
     }
     BiPredicate<LogSegment, Integer> isDeleted = takeDeletions(own, source);
     return log.submitWrite(
@@ -314,11 +323,37 @@ public final class LogReplicator {
             (_, failure) -> Optional.ofNullable(failure).ifPresent(log::recordWriteFailure), loop);
   }
 
+  /**
+   * Returns whether the source has deleted records after this copy's end, or sends ones that the
+   * listener has passed. A current copy lacks only obsolete ones of those.
+   */
+  private boolean breaksReplay(LogReply reply, Segments own) {
+    return Math.max(reply.getDeletionEnd(), reply.getSegmentStart()) > own.getEnd()
+        || (!current
+            && reply.getRangesCount() > 0
+            && own.findNext(reply.getSegmentStart())
+                .filter(segment -> segment.getEnd() < own.getEnd())
+                .isPresent());
+  }
+
+  /** A replay from the start may have met corrupt records before any peer could repair them. */
+  private void rewindIfUnrepaired() {
+    if (replaying && !current && log.forgetCorruptRecords()) {
+      rewindListener();
+    }
+  }
+
+  private void rewindListener() {
+    current = false;
+    replaying = false;
+    Optional.ofNullable(listener).ifPresent(Listener::onRewind);
+  }
+
   /** A file is deleted when the records that replace it are here, and nothing reads it any more. */
   private BiPredicate<LogSegment, Integer> takeDeletions(Segments own, Segments source) {
     Segments basis = deletionBasis;
     if (own.getEnd() < basis.getEnd()
-        || (current && listener != null && listener.getAppliedOffset() < basis.getEnd())) {
+        || (replaying && listener != null && listener.getAppliedOffset() < basis.getEnd())) {
       return (_, _) -> false;
     }
     deletionBasis = source;
@@ -388,6 +423,7 @@ public final class LogReplicator {
             .thenRunAsync(
                 () -> {
                   if (started == generation) {
+                    rewindIfUnrepaired();
                     log.startEpoch(term);
                     server.setLeading(true);
                     var _ = log.syncWrites().thenRun(() -> caughtUp = true);
@@ -445,6 +481,9 @@ public final class LogReplicator {
               if (isComplete || started != generation) {
                 result.complete(null);
               } else {
+                if (replaying && listener != null) {
+                  listener.onRecords();
+                }
                 run();
               }
             },
@@ -469,6 +508,7 @@ public final class LogReplicator {
   public void stopLeading() {
     leading = false;
     current = false;
+    replaying = false;
     followedId = "";
     deletionBasis = new Segments(List.of());
     generation++;

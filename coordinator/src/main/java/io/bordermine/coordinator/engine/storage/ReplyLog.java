@@ -296,6 +296,13 @@ public final class ReplyLog {
     return writeFailureCount;
   }
 
+  /** Returns whether any record has been found corrupt, and lets later reads try them again. */
+  boolean forgetCorruptRecords() {
+    boolean hadAny = !corruptOffsets.isEmpty();
+    corruptOffsets.clear();
+    return hadAny;
+  }
+
   int getCorruptRecordCount() {
     return corruptOffsets.size();
   }

@@ -61,6 +61,10 @@ public final class VectorStore {
   public record Backlog(long byteCount, long oldestOffset) {
     public static final Backlog NONE = new Backlog(0, Long.MAX_VALUE);
 
+    public static Backlog of(SiteVector records) {
+      return new Backlog(records.countBytes(), records.oldestOffset());
+    }
+
     public Backlog add(Backlog other) {
       return new Backlog(byteCount + other.byteCount, Math.min(oldestOffset, other.oldestOffset));
     }
@@ -88,8 +92,7 @@ public final class VectorStore {
             reply,
             LogParts.getVectorPart(group));
     SiteVector replayed = chunk.append(forecast);
-    backlogsByTier.merge(
-        tierId, new Backlog(replayed.countBytes(), replayed.oldestOffset()), Backlog::add);
+    backlogsByTier.merge(tierId, Backlog.of(replayed), Backlog::add);
     replyCountsByGroup[group]++;
     if (advance.getBaseVersion() == advance.getTarget().getPlanVersion()) {
       refreshBytes += replayed.countBytes();

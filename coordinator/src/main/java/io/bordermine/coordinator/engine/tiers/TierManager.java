@@ -19,6 +19,7 @@ import io.bordermine.coordinator.engine.growth.StepStrategy;
 import io.bordermine.coordinator.engine.persistence.TierDescription;
 import io.bordermine.coordinator.engine.persistence.TierStorage;
 import io.bordermine.coordinator.engine.policy.BuildHistory;
+import io.bordermine.coordinator.engine.policy.ClusterView;
 import io.bordermine.coordinator.engine.policy.Demand;
 import io.bordermine.coordinator.engine.policy.MemoryPolicy;
 import io.bordermine.coordinator.engine.policy.TierAction;
@@ -91,6 +92,7 @@ public final class TierManager {
   private List<Tier> repeatedTiers = List.of();
   private List<Tier> failedTiers = List.of();
   private List<TierView> views = List.of();
+  private boolean hasPositions;
   private boolean restored;
 
   public TierManager(
@@ -115,14 +117,22 @@ public final class TierManager {
     restrictedCurves = new RestrictedCurves(context, this::findCurveSource);
   }
 
-  /** Puts the stored tiers into service, each as soon as it has been read. */
-  public void restoreTiers(StandbyTiers standby, long term, Runnable onRestored) {
+  /**
+   * Puts the stored tiers into service, each as soon as it has been read. Before that, {@code
+   * onPositions} runs when {@link #hasStoredPositions} becomes true.
+   */
+  public void restoreTiers(StandbyTiers standby, long term, Runnable onPositions) {
     context
         .loop()
         .whenComplete(
             storage.restoreTiers(
                 standby,
                 term,
+                () -> {
+                  hasPositions = true;
+                  onPositions.run();
+                  context.onProgress().run();
+                },
                 (description, counts) -> {
                   LOGGER.info(
                       "Restored a tier with support {} and {} itemsets",
@@ -132,12 +142,19 @@ public final class TierManager {
                 }),
             _ -> {
               restored = true;
-              onRestored.run();
+
               context.onProgress().run();
             },
             failure -> {
               throw new IllegalStateException("cannot restore the tiers", failure);
             });
+  }
+
+  /**
+   * Returns whether the sites have the positions of all stored tiers, which may still be loading.
+   */
+  public boolean hasStoredPositions() {
+    return hasPositions;
   }
 
   public boolean isRestored() {
@@ -379,13 +396,13 @@ public final class TierManager {
 
   /** Does what the policy decides. Then it refreshes the tiers that need it. */
   public void advance(Collection<Demand> demands, Predicate<Tier> followsCommits) {
-    if (restored) {
+    if (restored || !tiers.isEmpty()) {
+      Collection<Demand> ready = restrictedCurves.selectReadyDemands(demands);
+      ClusterView cluster = observer.createView(history, restrictedCurves.getCurves());
       List<TierAction> actions =
-          TierPolicy.decideActions(
-              views,
-              restrictedCurves.selectReadyDemands(demands),
-              observer.createView(history, restrictedCurves.getCurves()),
-              context.settings());
+          restored
+              ? TierPolicy.decideActions(views, ready, cluster, context.settings())
+              : TierPolicy.decideGrowth(views, ready, cluster, context.settings());
       tiers.values().forEach(Tier::startDecision);
       actions.forEach(this::execute);
       tiers.values().stream()

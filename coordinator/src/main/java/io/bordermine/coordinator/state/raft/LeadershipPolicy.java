@@ -34,11 +34,16 @@ public final class LeadershipPolicy {
   /** Longer than the effect of one slow sync. */
   private static final Duration SLOW_DISK_DELAY = Duration.ofSeconds(3);
 
+  /** Two of the first election timeouts of Ratis. */
+  private static final Duration FORMER_LEADER_PRIORITY = Duration.ofMillis(1500);
+
   private final String id;
   private final Map<String, PeerState> peers = new TreeMap<>();
   private int reachableSiteCount;
   private int syncMillis;
   private boolean loadingTiers;
+  private boolean formerFollower;
+  private OptionalLong recoveryNanos = OptionalLong.empty();
   private OptionalLong falseAlarmNanos = OptionalLong.empty();
 
   private static final class PeerState {
@@ -65,6 +70,28 @@ public final class LeadershipPolicy {
 
   public synchronized void setLoadingTiers(boolean loading) {
     loadingTiers = loading;
+  }
+
+  /** Records that this coordinator did not lead in the last term before its start. */
+  synchronized void markFormerFollower() {
+    formerFollower = true;
+  }
+
+  /** Records that this coordinator may take part in elections. Only the first call counts. */
+  synchronized void recordRecovery(long nowNanos) {
+    if (recoveryNanos.isEmpty()) {
+      recoveryNanos = OptionalLong.of(nowNanos);
+    }
+  }
+
+  /**
+   * Returns whether this coordinator leaves the first election after a restart to the former
+   * leader. That one has the longest reply log, which any other would have to fetch before it
+   * answers.
+   */
+  synchronized boolean defersCandidacy(long nowNanos) {
+    return formerFollower
+        && nowNanos - recoveryNanos.orElse(nowNanos) < FORMER_LEADER_PRIORITY.toNanos();
   }
 
   /** Sets how long a sync of this coordinator's disk currently takes. */

@@ -99,7 +99,12 @@ public final class RaftNode implements Closeable {
     long snapshotIndex = directory.prepareFiles();
     policy = new LeadershipPolicy(settings.id());
     gate = new RecoveryGate(settings.id(), settings.getPeerIds(), new SecureRandom());
-    transport = new RaftTransport(runtime, settings.peers(), gate);
+    if (hasFollowed(settings)) {
+      policy.markFormerFollower();
+    }
+    transport =
+        new RaftTransport(
+            runtime, settings.peers(), gate, () -> policy.defersCandidacy(System.nanoTime()));
     threads = new RaftThreadGroup(settings.id());
     stateMachine = new RaftStateMachine(onRoleChange);
     Path logDirectory = settings.getLogDirectory();
@@ -147,6 +152,14 @@ public final class RaftNode implements Closeable {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /** Returns whether there has been a term, and this coordinator was no candidate in the last. */
+  private static boolean hasFollowed(RaftSettings settings) throws IOException {
+    List<String> lines =
+        Files.readAllLines(
+            settings.getLogDirectory().resolve("raft-meta"), StandardCharsets.ISO_8859_1);
+    return !lines.contains("term=0") && !lines.contains("votedFor=" + settings.id());
   }
 
   public static void writeTerm(Path termFile, long term) throws IOException {
@@ -377,6 +390,9 @@ public final class RaftNode implements Closeable {
     logLossByPeerId.put(peerId, status.getLogLost());
     gate.recordStatus(peerId, status, position);
     long nowNanos = System.nanoTime();
+    if (!gate.isRecovering()) {
+      policy.recordRecovery(nowNanos);
+    }
     policy.recordStatus(peerId, status, nowNanos);
     commitReports.recordStatus(peerId, status);
     if (status.getLeader().equals(settings.id())

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -61,6 +62,7 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private static final Duration REJECTION_DELAY = Duration.ofMillis(200);
 
   private final RecoveryGate gate;
+  private final BooleanSupplier defersCandidacy;
 
   private final Map<String, PeerChannel> channels = new HashMap<>();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
@@ -70,8 +72,13 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
   private long votedTerm;
   private LogProof voterProof = LogProof.POSSIBLY_STALE;
 
-  RaftTransport(NodeRuntime runtime, List<NodeEndpoint> peers, RecoveryGate gate) {
+  RaftTransport(
+      NodeRuntime runtime,
+      List<NodeEndpoint> peers,
+      RecoveryGate gate,
+      BooleanSupplier defersCandidacy) {
     this.gate = gate;
+    this.defersCandidacy = defersCandidacy;
 
     peers.forEach(peer ->
         channels.put(
@@ -174,7 +181,9 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
     voteRequested.set(true);
     String peerId = getRecipient(request.getServerRequest());
     // A candidate votes for itself, so its own fence applies too.
-    if (!gate.allowsPeer(peerId) || !allowsVote(request)) {
+    if (!gate.allowsPeer(peerId)
+        || !allowsVote(request)
+        || (request.getPreVote() && defersCandidacy.getAsBoolean())) {
       return rejectVote(request);
     }
     PeerReply reply =

@@ -170,4 +170,16 @@ class LeadershipPolicyTest {
         .findFirst()
         .orElse(-1);
   }
+
+  @Test
+  void formerFollowerDefersItsCandidacyOnlyBrieflyAfterItsRecovery() {
+    long recoveryNanos = Duration.ofSeconds(20).toNanos();
+    assertFalse(policy.defersCandidacy(recoveryNanos));
+    policy.markFormerFollower();
+    policy.recordRecovery(recoveryNanos);
+    long laterNanos = recoveryNanos + Duration.ofSeconds(1).toNanos();
+    policy.recordRecovery(laterNanos);
+    assertTrue(policy.defersCandidacy(laterNanos));
+    assertFalse(policy.defersCandidacy(laterNanos + Duration.ofSeconds(1).toNanos()));
+  }
 }

@@ -56,7 +56,7 @@ class RaftTransportTest {
     var gate = new RecoveryGate("a", List.of("b"), new Random(1));
     var position = LogPositions.createPosition(1, 1, 1);
     gate.recordStatus("b", PeerStatus.newBuilder().setPosition(position).build(), position);
-    transport = new RaftTransport(runtime, List.of(follower.build()), gate);
+    transport = new RaftTransport(runtime, List.of(follower.build()), gate, () -> false);
   }
 
   private void serveRejections(Executor executor) {
