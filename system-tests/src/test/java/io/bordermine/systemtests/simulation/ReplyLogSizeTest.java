@@ -1,12 +1,15 @@
 package io.bordermine.systemtests.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
 import io.bordermine.node.NodeTuning;
+import io.bordermine.protocol.wire.LogReply;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Coordinator;
@@ -15,8 +18,10 @@ import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -223,6 +228,46 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
       assertTrue(readRatio < 0.35, "read ratio " + readRatio);
       runSeconds(12);
       runQuery(LOW_SUPPORT);
+    }
+  }
+
+  /** The link between two coordinators limits the cleaner. */
+  @Test
+  void followerFetchesNoVectorThatItHasMerged() {
+    startDay(Shape.createFlat(50).withThreeCoordinators(), 24 << 10);
+    String leader = cluster.getLeader().machine.getHost();
+    LongAdder sentBytes = new LongAdder();
+    long initialWrittenBytes = getLeaderDisk().getWrittenBytes();
+    cluster
+        .simulation
+        .getNetwork()
+        .addTap(message -> {
+          if (message.service().equals("coordinator-replies") && message.source().equals(leader)) {
+            try {
+              LogReply.parseFrom(message.payload())
+                  .getRangesList()
+                  .forEach(range -> sentBytes.add(range.getContent().size()));
+            } catch (InvalidProtocolBufferException e) {
+              // The leader also sends requests.
+            }
+          }
+        });
+    runCommits(6);
+    double sentRatio =
+        sentBytes.doubleValue() / 2 / (getLeaderDisk().getWrittenBytes() - initialWrittenBytes);
+    System.out.println("RESULT " + sentRatio);
+    assertTrue(sentRatio < 0.85, "sent ratio " + sentRatio);
+    runSeconds(3);
+    for (Coordinator coordinator : cluster.coordinators) {
+      Map<String, byte[]> files = coordinator.machine.getDisk().takeSnapshot().files();
+      getLeaderDisk()
+          .takeSnapshot()
+          .files()
+          .forEach((name, bytes) -> {
+            if (name.startsWith("replies-")) {
+              assertArrayEquals(bytes, files.get(name), name);
+            }
+          });
     }
   }
 

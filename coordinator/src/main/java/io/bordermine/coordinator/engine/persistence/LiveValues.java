@@ -125,7 +125,7 @@ final class LiveValues {
         .thenComposeAsync(
             merged ->
                 writers.contains(writer)
-                    ? repair.replaceVector(tier, site, merged.prefix(), merged.sum())
+                    ? repair.replaceVector(tier, site, merged)
                     : CompletableFuture.completedFuture(null),
             context.loop());
   }

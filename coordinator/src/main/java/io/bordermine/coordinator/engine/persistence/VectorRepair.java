@@ -7,6 +7,7 @@ import io.bordermine.coordinator.engine.contributions.StoredForms;
 import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.storage.MergedPrefix;
 import io.bordermine.coordinator.engine.storage.SiteVector;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.core.SitePosition;
@@ -120,12 +121,11 @@ final class VectorRepair {
     call.start();
   }
 
-  /** Saves {@code report}, and puts it in place of {@code range} once it is on the disk. */
-  CompletableFuture<Void> replaceVector(
-      PersistentTier tier, Site site, SiteVector range, Reply report) {
+  /** Saves the sum of {@code merged}, and puts it in place of the prefix once it is on the disk. */
+  CompletableFuture<Void> replaceVector(PersistentTier tier, Site site, MergedPrefix merged) {
     return vectors.replaceWhenWritten(
-        vectors.saveReport(site, report),
-        saved -> replaceRange(new Entry(tier, site), range, saved));
+        vectors.saveReport(site, merged),
+        saved -> replaceRange(new Entry(tier, site), merged.prefix(), saved));
   }
 
   private void replaceRange(Entry entry, SiteVector range, SiteVector replacement) {

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.storage;
 
+import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.protocol.wire.LogReply;
 import io.bordermine.protocol.wire.LogRequest;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,7 @@ public final class LogReplicator {
 
   private final Network network;
   private final EventLoop loop;
+  private final RandomGenerator random;
   private final ReplyLog log;
   private final LogServer server;
   private final String localId;
@@ -93,6 +96,7 @@ public final class LogReplicator {
       Supplier<Optional<String>> leaderId) {
     this.network = runtime.network();
     this.loop = runtime.loop();
+    this.random = runtime.random();
     this.log = log;
     this.localId = localId;
     this.peers = peers.stream().map(peer -> new LogPeer(runtime, peer)).toList();
@@ -153,15 +157,17 @@ public final class LogReplicator {
    */
   CompletableFuture<MergedPrefix> mergePrefix(SiteVector vector) {
     Supplier<CompletableFuture<MergedPrefix>> mergeLocally =
-        () -> log.mergeVector(vector).thenApply(sum -> new MergedPrefix(vector, sum));
+        () -> log.mergeVector(vector).thenApply(sum -> new MergedPrefix(vector, sum, 0));
     List<LogPeer> followers = listResponsiveFollowers();
     if (followers.isEmpty() || vector.chunks().size() == 1) {
       return mergeLocally.get();
     }
+    long sumId = log.usesParts() ? random.nextLong() | 1 : 0;
     return followers
         .get(Math.floorMod(mergeCount++, followers.size()))
         .sendRequest(
             createRequest(LogRequest.Kind.MERGE)
+                .setSumId(sumId)
                 .addAllSegments(log.files.getSegments().list())
                 .setVector(vector.encode()),
             FETCH_TIMEOUT)
@@ -172,7 +178,15 @@ public final class LogReplicator {
                 : CompletableFuture.completedFuture(
                     new MergedPrefix(
                         SiteVector.of(vector.chunks().subList(0, reply.getMergedCount())),
-                        reply.getSum())));
+                        reply.getSum(),
+                        sumId)));
+  }
+
+  /** Records that {@code chunk} has the sum of {@code merged}, which a follower may keep. */
+  void recordSum(MergedPrefix merged, Chunk chunk) {
+    if (merged.sumId() != 0) {
+      server.recordSum(merged.sumId(), chunk);
+    }
   }
 
   /** A new leader asks the other follower before it serves. */
@@ -245,9 +259,14 @@ public final class LogReplicator {
     }
 
     private CompletableFuture<LogReply> sendRequest(Segments copied) {
+      Map<Long, ByteString> frames = server.keptSums.copyFrames();
       return peer.sendRequest(
-          createRequest(kind).addAllSegments(copied.list()).setMinOffset(getMinOffset(copied)),
-          FETCH_TIMEOUT);
+              createRequest(kind)
+                  .addAllSegments(copied.list())
+                  .setMinOffset(getMinOffset(copied))
+                  .addAllKeptSumIds(frames.keySet()),
+              FETCH_TIMEOUT)
+          .thenApply(reply -> server.keptSums.insertFrames(reply, frames));
     }
 
     /** What a current copy lacks before its end is obsolete, and must not delay a new leader. */

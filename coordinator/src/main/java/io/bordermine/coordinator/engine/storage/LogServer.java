@@ -29,11 +29,16 @@ final class LogServer {
   private static final int MAX_FETCH_BYTES = 16 << 20;
   private static final int MAX_LAG_BYTES = 2 * MAX_FETCH_BYTES;
 
+  final KeptSums keptSums;
   private final EventLoop loop;
   private final Executor diskExecutor;
   private final ReplyLog log;
   private final Map<String, Follower> followers = new HashMap<>();
   private final List<Call> waitingCalls = new ArrayList<>();
+
+  /** Where this leader has stored the sums that a follower keeps. */
+  private final Map<Long, Chunk> chunksBySumId = new HashMap<>();
+
   private boolean leading;
 
   /** {@code missingBytes} is the lag at the last request. */
@@ -46,11 +51,18 @@ final class LogServer {
     this.loop = runtime.loop();
     this.diskExecutor = runtime.diskExecutor();
     this.log = log;
+    keptSums = new KeptSums(loop);
   }
 
   void setLeading(boolean isLeading) {
     leading = isLeading;
+    chunksBySumId.clear();
     answerWaitingCalls();
+  }
+
+  void recordSum(long sumId, Chunk chunk) {
+    chunksBySumId.put(sumId, chunk);
+    loop.schedule(KeptSums.LIFETIME, () -> chunksBySumId.remove(sumId));
   }
 
   Connection.Handler acceptConnection(Connection connection) {
@@ -104,12 +116,16 @@ final class LogServer {
     LogReply.Builder reply = LogReply.newBuilder().setCallId(call.request().getCallId());
     var _ =
         log.mergeVector(SiteVector.of(copied))
-            .thenApply(sum ->
-                // Another leader may have replaced the records meanwhile.
-                reply
-                    .setSum(sum)
-                    .setMergedCount(copied.size())
-                    .setRefused(listCopiedChunks(call.request()).size() < copied.size()))
+            .thenApply(sum -> {
+              if (call.request().getSumId() != 0) {
+                keptSums.addSum(call.request().getSumId(), sum);
+              }
+              // Another leader may have replaced the records meanwhile.
+              return reply
+                  .setSum(sum)
+                  .setMergedCount(copied.size())
+                  .setRefused(listCopiedChunks(call.request()).size() < copied.size());
+            })
             .exceptionally(_ -> reply.setRefused(true))
             .thenAccept(result -> call.connection().sendBulk(result.build().toByteArray()));
   }
@@ -153,10 +169,16 @@ final class LogServer {
       return;
     }
     reply.setSegmentStart(segment.get().getStart());
+    Map<Long, Chunk> kept = new HashMap<>(chunksBySumId);
+    kept.keySet().retainAll(request.getKeptSumIdsList());
     var _ =
         Tasks.supplyAsync(
                 diskExecutor,
-                () -> reply.addAllRanges(readRanges(request, segment.get())).build().toByteArray())
+                () ->
+                    reply
+                        .addAllRanges(readRanges(request, segment.get(), kept))
+                        .build()
+                        .toByteArray())
             .exceptionally(_ -> reply.setRefused(true).build().toByteArray())
             .thenAccept(call.connection()::sendBulk);
   }
@@ -170,11 +192,15 @@ final class LogServer {
     };
   }
 
-  private List<LogRange> readRanges(LogRequest request, LogSegment segment) throws IOException {
+  private List<LogRange> readRanges(LogRequest request, LogSegment segment, Map<Long, Chunk> kept)
+      throws IOException {
     return request.getKind() == LogRequest.Kind.REPAIR
         ? log.files.readRecord(segment, SiteVector.decode(request.getVector()).chunks().getFirst())
         : log.files.readMissingRanges(
-            segment, new Segments(request.getSegmentsList()).getCopy(segment), MAX_FETCH_BYTES);
+            segment,
+            new Segments(request.getSegmentsList()).getCopy(segment),
+            MAX_FETCH_BYTES,
+            kept);
   }
 
   /** Completes when each responsive follower has all records, or 1 s after the local disk. */

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.engine.storage;
 
 import static io.bordermine.coordinator.engine.storage.LogParts.MAIN;
 import static io.bordermine.coordinator.engine.storage.Segments.getSize;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -16,7 +17,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.regex.Matcher;
@@ -284,9 +287,12 @@ final class SegmentFiles {
 
   /**
    * Returns at most {@code maxBytes} of {@code segment} that {@code copy} lacks. The headers come
-   * after their payloads, except for the first byte, without which the copy has no segment.
+   * after their payloads, except for the first byte, without which the copy has no segment. Of the
+   * payloads in {@code keptSums}, which the copy has by their ids, only the frames' headers are
+   * read.
    */
-  List<LogRange> readMissingRanges(LogSegment segment, LogSegment copy, long maxBytes)
+  List<LogRange> readMissingRanges(
+      LogSegment segment, LogSegment copy, long maxBytes, Map<Long, Chunk> keptSums)
       throws IOException {
     List<LogRange> ranges = new ArrayList<>();
     if (getSize(copy, MAIN) == 0) {
@@ -295,13 +301,45 @@ final class SegmentFiles {
     long remainingBytes = maxBytes;
     for (int part : Segments.listParts(segment)) {
       long position = getSize(copy, part);
-      long length = Math.min(remainingBytes, getSize(segment, part) - position);
-      if (length > 0) {
-        ranges.add(readRange(segment, part, position, length));
-        remainingBytes -= length;
+      NavigableMap<Long, Long> sumIds = locateSums(segment, part, keptSums);
+      while (remainingBytes > 0 && position < getSize(segment, part)) {
+        Long sumId = sumIds.get(position);
+        if (sumId == null) {
+          long end =
+              Math.min(
+                  getSize(segment, part),
+                  requireNonNullElse(sumIds.higherKey(position), Long.MAX_VALUE));
+          long length = Math.min(remainingBytes, end - position);
+          ranges.add(readRange(segment, part, position, length));
+          remainingBytes -= length;
+          position += length;
+        } else {
+          ranges.add(
+              readRange(segment, part, position, Frames.HEADER_BYTES).toBuilder()
+                  .setSumId(sumId)
+                  .build());
+          position += requireNonNull(keptSums.get(sumId)).partLength();
+        }
       }
     }
     return ranges;
+  }
+
+  /** Returns the ids of the {@code sums} that are in a part, by their positions there. */
+  private NavigableMap<Long, Long> locateSums(LogSegment segment, int part, Map<Long, Chunk> sums)
+      throws IOException {
+    NavigableMap<Long, Long> sumIds = new TreeMap<>();
+    for (Map.Entry<Long, Chunk> sum : sums.entrySet()) {
+      Chunk chunk = sum.getValue();
+      if (part != MAIN
+          && chunk.part() == part
+          && chunk.offset() >= segment.getStart()
+          && chunk.getEnd() <= segment.getEnd()) {
+        readEntry(segment, chunk.offset())
+            .ifPresent(entry -> sumIds.put((long) entry.header().getPartPosition(), sum.getKey()));
+      }
+    }
+    return sumIds;
   }
 
   /**

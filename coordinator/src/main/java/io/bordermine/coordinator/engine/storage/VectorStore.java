@@ -117,6 +117,12 @@ public final class VectorStore {
         LogParts.getVectorPart(LogParts.computeGroup(site.getName())));
   }
 
+  public SiteVector saveReport(Site site, MergedPrefix merged) {
+    SiteVector saved = saveReport(site, merged.sum());
+    replicator.recordSum(merged, saved.largestChunk());
+    return saved;
+  }
+
   public SiteVector saveHeader(LogRecord.Builder header) {
     return saveRecord(header, Reply.getDefaultInstance(), LogParts.MAIN);
   }
