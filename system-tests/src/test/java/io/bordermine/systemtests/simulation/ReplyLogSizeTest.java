@@ -255,7 +255,6 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
     runCommits(6);
     double sentRatio =
         sentBytes.doubleValue() / 2 / (getLeaderDisk().getWrittenBytes() - initialWrittenBytes);
-    System.out.println("RESULT " + sentRatio);
     assertTrue(sentRatio < 0.85, "sent ratio " + sentRatio);
     runSeconds(3);
     for (Coordinator coordinator : cluster.coordinators) {

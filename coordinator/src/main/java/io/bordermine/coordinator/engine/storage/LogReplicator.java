@@ -36,7 +36,7 @@ public final class LogReplicator {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A copy that equalled the leader's this recently lacks only that leader's last moments. */
+  /** A copy that has followed the leader this recently is about as long as the other follower's. */
   private static final Duration MAX_CURRENT_AGE = Duration.ofSeconds(5);
 
   /** A leader with a copy of up to this age fetches at most this much, about a second's worth. */
@@ -67,7 +67,7 @@ public final class LogReplicator {
   /** The listener follows this copy, which it may do from the start, before any leader is known. */
   private boolean replaying;
 
-  private long lastCurrentNanos;
+  private long lastFetchNanos;
   private int mergeCount;
   private volatile boolean caughtUp;
 
@@ -222,11 +222,12 @@ public final class LogReplicator {
           if (started != generation) {
             return;
           }
+          lastFetchNanos = loop.nanoTime();
           if (isComplete) {
             rewindIfUnrepaired();
             current = true;
             replaying = true;
-            lastCurrentNanos = loop.nanoTime();
+
             if (!caughtUp) {
               var _ = log.syncWrites().thenRun(() -> caughtUp = true);
             }
@@ -455,7 +456,7 @@ public final class LogReplicator {
 
   /** A current copy waits for one peer only, because the other one is often the frozen leader. */
   private CompletableFuture<Void> fetchFromBestPeer(long started) {
-    boolean isCurrent = current && loop.nanoTime() - lastCurrentNanos < MAX_CURRENT_AGE.toNanos();
+    boolean isCurrent = current && loop.nanoTime() - lastFetchNanos < MAX_CURRENT_AGE.toNanos();
     List<Map.Entry<LogPeer, Segments>> copies = new ArrayList<>();
     CompletableFuture<Void> described = new CompletableFuture<>();
     List<CompletableFuture<Void>> calls = new ArrayList<>();
@@ -483,7 +484,7 @@ public final class LogReplicator {
   /** A burst, such as the replies of a new tier, must not delay the tiers that this copy has. */
   private boolean isCheaperToAskSites(Segments best) {
     return current
-        && loop.nanoTime() - lastCurrentNanos < MAX_USABLE_AGE.toNanos()
+        && loop.nanoTime() - lastFetchNanos < MAX_USABLE_AGE.toNanos()
         && best.countMissingBytes(log.files.getSegments()) > MAX_TAKEOVER_BYTES;
   }
 
