@@ -40,7 +40,7 @@ final class SegmentFiles {
   private final Map<Disk.File, Long> unsyncedBytes = new LinkedHashMap<>();
   private volatile Segments segments = new Segments(List.of());
   private volatile long byteCount;
-  private volatile long spareBytes;
+  private volatile long maxByteCount;
   private volatile long deletionEnd;
 
   /** Opens the segments, and deletes those of other formats and what a power loss has torn. */
@@ -55,7 +55,7 @@ final class SegmentFiles {
       deletionEnd = segments.list().getLast().getStart();
       truncateSegment(findIntactPrefix(segments.list().getLast()));
     }
-    spareBytes = disk.getSpareBytes();
+    measureDisk();
   }
 
   /** A main file's name sorts before those of its parts. */
@@ -193,18 +193,23 @@ final class SegmentFiles {
       if (!kept.equals(segment)) {
         deletionEnd = Math.max(deletionEnd, segment.getEnd());
         truncateSegment(kept);
-        spareBytes = disk.getSpareBytes();
+        measureDisk();
       }
     }
   }
 
-  /** Returns the free space above the reserve at the last write or deletion. Does not block. */
+  /** Returns the free space above the reserve, as of the last write or deletion. Does not block. */
   long getSpareBytes() {
-    return spareBytes;
+    return maxByteCount - byteCount;
+  }
+
+  /** A disk without a limit reports about the largest number. */
+  private void measureDisk() {
+    maxByteCount = Math.min(disk.getSpareBytes(), Long.MAX_VALUE - byteCount) + byteCount;
   }
 
   void requireFreeSpace() throws IOException {
-    spareBytes = disk.getSpareBytes();
+    measureDisk();
     if (disk.isAlmostFull()) {
       throw new IOException(
           "the disk is almost full; its remaining space is reserved for the cluster state");
@@ -261,7 +266,6 @@ final class SegmentFiles {
       throw e;
     }
     putSegment(Segments.withRanges(old, ranges));
-    spareBytes = spareBytes - ranges.stream().mapToLong(range -> range.getContent().size()).sum();
   }
 
   private void writeRange(LogSegment segment, LogRange range) throws IOException {
