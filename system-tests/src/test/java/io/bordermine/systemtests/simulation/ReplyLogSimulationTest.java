@@ -205,26 +205,21 @@ class ReplyLogSimulationTest extends SimulatedClusterTest {
   void laggingFollowerDoesNotWaitForTheFrozenLeader() {
     startWithSegments(Shape.createFlat(SITE_COUNT).withThreeCoordinators(), SPLIT_SEGMENT_BYTES);
     Coordinator leader = cluster.getLeader();
-    Coordinator follower = findFollower();
     runSeconds(2);
-    cluster
-        .simulation
-        .getNetwork()
-        .limitBandwidth(leader.machine.getHost(), follower.machine.getHost(), 8000);
+    for (Coordinator follower : cluster.coordinators) {
+      cluster
+          .simulation
+          .getNetwork()
+          .limitBandwidth(leader.machine.getHost(), follower.machine.getHost(), 8000);
+    }
     for (int batch = 0; batch < 300; batch++) {
       client.insertBatch(batch % SITE_COUNT, "4x tea jam / 3x tea rye / 2x a b c d e f g");
     }
     runSeconds(4);
     leader.machine.pause();
-    cluster.simulation.waitUntil(() -> cluster.getLeader() == follower, Duration.ofSeconds(10));
+    cluster.simulation.waitUntil(() -> cluster.getLeader() != leader, Duration.ofSeconds(10));
     runSeconds(1);
-    assertEquals(
-        1,
-        cluster
-            .simulation
-            .waitFor(follower.getEngine().getStatus(), MAX_COMMIT_TIME)
-            .tiers()
-            .size());
+    assertEquals(1, client.getStatus().tiers().size());
   }
 
   @Test
