@@ -47,6 +47,9 @@ A wrong match never skips a receipt in silence, since a possible repair is uncer
 Wrong guesses on the way: rows that differ in one cell match every file of the same day and item; shared rows without the line count make each cumulative export a repair; and a file that was rejected only for its order made the next
 correction of the same receipts a repair.
 
+The first version had a silent case of its own, which a review found: a correction that resembled a rejected export got exactly its position, so the export undid it when it was moved back. A repair is now one nanosecond later.
+A repair that grew also kept the void of a paused quantity.
+
 **What remains.** A copy that changes two columns of every row, or is compressed or in Parquet, is a new file unless it takes the rejected file's name as that leaves. Such a copy equals a new export with corrections in all that the
 feed can see, because no parser has read the original. The only safe default would refuse every correction while any rejection is unresolved, so one bad file would stop a chain's corrections. It was not adopted.
 

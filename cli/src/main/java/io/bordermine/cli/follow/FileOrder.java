@@ -47,8 +47,11 @@ public record FileOrder(Instant modifiedTime, Instant arrivalTime, Origin origin
 
   /** Returns the position of a later version. A position that was a guess remains one. */
   FileOrder inheritAs(Origin newOrigin) {
-    return origin == Origin.REJECTED_FILE
-        ? this
-        : new FileOrder(modifiedTime, arrivalTime, newOrigin);
+    if (origin == Origin.REJECTED_FILE) {
+      return this;
+    }
+    // The rejected file may be moved back, and is older than its repair in any case.
+    Instant time = modifiedTime.plusNanos(newOrigin == Origin.REJECTED_FILE ? 1 : 0);
+    return new FileOrder(time, arrivalTime, newOrigin);
   }
 }

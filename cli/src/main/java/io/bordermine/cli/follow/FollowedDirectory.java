@@ -199,11 +199,13 @@ public final class FollowedDirectory implements Closeable {
             .min(Comparator.comparing(FileOrder::getTime))
             .orElse(getArrival(file).order);
     Set<Long> voidKeys = new HashSet<>();
-    earlierOrders.forEach((earlierId, earlier) -> {
-      if (earlier.origin() == Origin.BEFORE_GROWTH) {
+    for (String earlierId : earlierOrders.keySet()) {
+      Progress earlier = requireNonNull(progressFiles.findProgress(earlierId));
+      // The file has grown from that version, and is no repair of it.
+      if (earlier.state() == State.RETURNED || earlier.stagingPath() == null) {
         voidKeys.addAll(getVoidKeys(earlierId));
       }
-    });
+    }
     if (progress != null && progress.isMoved()) {
       // The same version is delivered again.
       moves.forgetFile(id, progress);

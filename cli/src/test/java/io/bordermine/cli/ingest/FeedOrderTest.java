@@ -276,6 +276,39 @@ class FeedOrderTest extends FeedFixture {
   }
 
   @Test
+  void rejectedFileThatIsMovedBackUndoesNoCorrectionThatResemblesIt() throws IOException {
+    try (var proxy = new InterceptingProxy(sites.getUrl())) {
+      connectTo(proxy.getUrl());
+      try (DirectoryFeed feed = openFeed(" --replace")) {
+        proxy.setFailingRequests(ErrorCode.LIMIT_EXCEEDED, InterceptingProxy::isWrite);
+        addFile("export.csv", EXPORT);
+        assertContains("export.csv: rejected", loadFiles(feed));
+        proxy.setFailingRequests(ErrorCode.LIMIT_EXCEEDED, _ -> false);
+        addFile("correction.csv", EXPORT.replace("tea", "jam"));
+        assertContains("correction.csv: done", loadFiles(feed));
+        Files.move(directory.resolve("rejected/export.csv"), directory.resolve("in/export.csv"));
+        assertContains("export.csv: done", loadFiles(feed));
+      }
+    }
+    assertBaskets("jam\njam");
+  }
+
+  @Test
+  void pauseInsideAQuantityOfARepairVoidsNothing() throws IOException {
+    String rows = QUANTITY_HEADER + "a,2024-03-01,1,tea,1\na,2024-03-01,2,tea,1\n";
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", rows + "unknown,2024-03-01,3,ham,0.75\n");
+      assertContains("export.csv: rejected", loadFiles(feed));
+      addFile("repaired.csv", rows + "a,2024-03-01,3,ham,0");
+      loadFiles(feed);
+      Files.writeString(directory.resolve("in/done/repaired.csv"), ".75\n", APPEND);
+      runPass(feed, 30);
+      assertContains("repaired.csv: done", loadFiles(feed));
+    }
+    assertBaskets("tea\ntea\nham");
+  }
+
+  @Test
   void repairOfTwoColumnsUndoesNoCorrection() throws IOException {
     try (DirectoryFeed feed = openFeed(" --replace")) {
       addFile("export.csv", EXPORT.replace("\na,2024-03-01", "\nunknown,1 March"));
