@@ -319,7 +319,7 @@ public final class PlanRegistry {
             decoder -> {
               var _ =
                   job.submitPass(
-                      base.size() + byteCount,
+                      byteCount,
                       () -> {
                         decoder.run();
                         return true;

@@ -20,6 +20,12 @@ final class ScanTask<T> {
   /** A task with up to this multiple of {@link BorderTuning#smallPlanItemsets} is short. */
   private static final int SHORT_SIZE_RATIO = 32;
 
+  /**
+   * A short cold scan is larger by this multiple of the limit, so that the warm refreshes and small
+   * steps overtake it.
+   */
+  private static final int COLD_SCAN_RATIO = 2;
+
   enum Kind {
     /** Work on a few batches, which waits for no other kind of a similar size. */
     UPDATE,
@@ -38,20 +44,23 @@ final class ScanTask<T> {
   final CompletableFuture<T> result = new CompletableFuture<>();
 
   /** The itemsets to count, times the share of the window in which they are counted. */
-  private final double size;
+  private final double cost;
 
-  private final boolean isShort;
+  private final long maxShortCost;
+
+  /** The cost by which the task is ordered within {@link #workClass}. */
+  private double size;
 
   WorkClass workClass = WorkClass.STANDBY;
   boolean isStarted;
   volatile boolean hasSuspendedThread;
 
-  ScanTask(Job job, Kind kind, double size, long bufferedItemsetCount, BorderTuning tuning) {
+  ScanTask(Job job, Kind kind, double cost, long bufferedItemsetCount, BorderTuning tuning) {
     this.job = job;
     this.kind = kind;
-    this.size = size;
+    this.cost = cost;
     this.bufferedItemsetCount = bufferedItemsetCount;
-    this.isShort = size <= SHORT_SIZE_RATIO * tuning.smallPlanItemsets();
+    this.maxShortCost = SHORT_SIZE_RATIO * tuning.smallPlanItemsets();
   }
 
   /**
@@ -59,9 +68,14 @@ final class ScanTask<T> {
    * with the background work, so that neither waits for a long task of that class.
    */
   void updateWorkClass() {
+    WorkClass jobClass = job.getWorkClass();
+    size =
+        jobClass == WorkClass.COLD && kind == Kind.SCAN && isShort()
+            ? cost + COLD_SCAN_RATIO * maxShortCost
+            : cost;
     workClass =
-        switch (job.getWorkClass()) {
-          case COLD -> isShort ? WorkClass.WARM : WorkClass.COLD;
+        switch (jobClass) {
+          case COLD -> isShort() ? WorkClass.WARM : WorkClass.COLD;
           case STANDBY -> isUpdate() ? WorkClass.BACKGROUND : WorkClass.STANDBY;
           case WorkClass other -> other;
         };
@@ -84,6 +98,10 @@ final class ScanTask<T> {
     return other.overtakes(this) || (isUpdate() == other.isUpdate() && !overtakes(other));
   }
 
+  private boolean isShort() {
+    return cost <= maxShortCost;
+  }
+
   boolean isUpdate() {
     return kind == Kind.UPDATE;
   }
@@ -94,7 +112,7 @@ final class ScanTask<T> {
 
   /** Such a task gets most of a core that it shares with one that has not been suspended yet. */
   boolean hasHighThreadPriority() {
-    return isForeground() && (isUpdate() || (kind == Kind.STEP && isShort));
+    return isForeground() && (isUpdate() || (kind == Kind.STEP && isShort()));
   }
 
   boolean hasLargeBuffer() {

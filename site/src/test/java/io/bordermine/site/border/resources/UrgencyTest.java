@@ -139,6 +139,19 @@ class UrgencyTest {
   }
 
   @Test
+  void warmRefreshesSuspendALookup() {
+    Body lookup = startScan(createJob(WorkClass.COLD), 0);
+    for (CountMove move :
+        List.of(createMove(SMALL_TIER, 1_170_000), createMove(MIDDLE_TIER, 90_000))) {
+      Body refresh = new Body();
+      var _ = createJob(WorkClass.WARM).submitStep(0, move, refresh);
+      lookup.awaitSuspension();
+      refresh.isFinished = true;
+      lookup.awaitProgress();
+    }
+  }
+
+  @Test
   void recountsThatFillTheMemoryLimitDoNotSerializeWarmScans() {
     coreCount = 8;
     List<Body> recounts = new ArrayList<>();
