@@ -26,21 +26,35 @@ public final class ReplyOrder {
   }
 
   /**
-   * Orders by class, and within it shorter replies first. A cold reply precedes the long warm ones
-   * if it is short or does not recur, because no answer can do without a site's step.
+   * Gives an earlier reply of {@code byteCount} bytes the class of the repeated {@code request}.
+   * Returns whether that reply is still being sent.
    */
+  public static boolean promoteReply(Uplink.Link link, Request request, int byteCount) {
+    return link.promoteBulk(request.getId(), selectPriority(request, byteCount));
+  }
+
+  /** Orders by class, and within it a reply overtakes those of at least twice its size. */
   static int selectPriority(Request request, int byteCount) {
-    boolean isLong = byteCount >= LONG_BYTES;
+    return selectRank(request, byteCount) * Integer.SIZE
+        + Integer.SIZE
+        - Integer.numberOfLeadingZeros(byteCount);
+  }
+
+  /**
+   * A cold reply precedes the long warm ones if it is short or does not recur, because no answer
+   * can do without a site's step.
+   */
+  private static int selectRank(Request request, int byteCount) {
     if (request.getBackground()) {
-      return isLong ? 7 : 6;
+      return 4;
     }
     if (!isCold(request)) {
-      return isLong ? 3 : byteCount < SHORT_BYTES ? 0 : 1;
+      return byteCount < LONG_BYTES ? 0 : 2;
     }
     boolean isRefresh =
         request.hasAdvance()
             && request.getAdvance().getBaseVersion() == request.getAdvance().getPlanVersion();
-    return isLong ? 5 : isRefresh && byteCount >= SHORT_BYTES ? 4 : 2;
+    return byteCount < (isRefresh ? SHORT_BYTES : LONG_BYTES) ? 1 : 3;
   }
 
   /** Returns whether a foreground {@code request} yields to the work of warm queries. */

@@ -218,6 +218,11 @@ public final class Uplink {
       connection.sendBulk(reply.toByteArray(), priority, requestId);
     }
 
+    /** Returns whether a reply to {@code requestId} is still being sent. */
+    boolean promoteBulk(long requestId, int priority) {
+      return connection.promoteBulk(requestId, priority);
+    }
+
     /** Tells the parent that {@code site} cannot answer {@code requestId} through this link now. */
     public void sendUnavailable(long requestId, String site, String message) {
       send(

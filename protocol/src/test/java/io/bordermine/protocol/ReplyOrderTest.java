@@ -15,19 +15,20 @@ class ReplyOrderTest {
     Request coldRefresh = createAdvance(1, 1).setCold(true).build();
     Request coldStep = createAdvance(0, 1).setCold(true).build();
     Request background = createAdvance(0, 1).setBackground(true).build();
-    assertEquals(
-        List.of(0, 1, 2, 2, 3, 4, 5, 5, 6, 7),
+    List<Integer> priorities =
         List.of(
             selectPriority(warm, 10_000),
             selectPriority(warm, 90_000),
-            selectPriority(coldStep, 90_000),
             selectPriority(coldRefresh, 10_000),
+            selectPriority(coldStep, 90_000),
             selectPriority(warm, 700_000),
+            selectPriority(warm, 1_400_000),
             selectPriority(coldRefresh, 90_000),
             selectPriority(coldRefresh, 3_000_000),
-            selectPriority(coldStep, 3_000_000),
+            selectPriority(coldStep, 6_000_000),
             selectPriority(background, 10_000),
-            selectPriority(background, 3_000_000)));
+            selectPriority(background, 3_000_000));
+    assertEquals(priorities.stream().sorted().distinct().toList(), priorities);
   }
 
   private static Request.Builder createAdvance(long baseVersion, long planVersion) {

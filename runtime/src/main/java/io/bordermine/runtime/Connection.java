@@ -6,7 +6,6 @@ package io.bordermine.runtime;
  * lost, repeated or reordered, and must recover by a timeout.
  */
 public interface Connection {
-  int PRIORITY_COUNT = 8;
   int DEFAULT_PRIORITY = 4;
 
   void send(byte[] message);
@@ -18,7 +17,7 @@ public interface Connection {
 
   /**
    * Sends a bulk message that may overtake those with a higher {@code priority} number, also in
-   * transit. The number is below {@link #PRIORITY_COUNT}. An implementation may ignore it.
+   * transit. An implementation may ignore it.
    */
   default void sendBulk(byte[] message, int priority) {
     sendBulk(message);
@@ -27,6 +26,14 @@ public interface Connection {
   /** Sends a bulk message that {@link #cancelBulk} with the same {@code tag} can withdraw. */
   default void sendBulk(byte[] message, int priority, long tag) {
     sendBulk(message, priority);
+  }
+
+  /**
+   * Gives the messages with {@code tag} at least {@code priority}. Returns whether any of them is
+   * still being sent.
+   */
+  default boolean promoteBulk(long tag, int priority) {
+    return false;
   }
 
   /** Stops sending the messages with {@code tag} soon. Each arrives whole or not at all. */

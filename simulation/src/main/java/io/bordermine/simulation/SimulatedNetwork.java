@@ -249,6 +249,10 @@ public final class SimulatedNetwork {
       this.tag = tag;
       this.arrivalTime = arrivalTime;
     }
+
+    boolean hasTag(long expectedTag) {
+      return tag != null && tag == expectedTag;
+    }
   }
 
   /** One side of a connection. */
@@ -290,11 +294,21 @@ public final class SimulatedNetwork {
       startTransfer(message, tag);
     }
 
+    /** Changes no order, because the transfers are already scheduled. */
+    @Override
+    public boolean promoteBulk(long tag, int priority) {
+      return transfers.stream()
+          .anyMatch(transfer ->
+              transfer.hasTag(tag)
+                  && !transfer.isCancelled
+                  && transfer.arrivalTime > simulation.getNanoTime());
+    }
+
     /** Only later messages gain the link's time, because earlier ones are already scheduled. */
     @Override
     public void cancelBulk(long tag) {
       for (Transfer transfer : transfers) {
-        transfer.isCancelled |= transfer.tag != null && transfer.tag == tag;
+        transfer.isCancelled |= transfer.hasTag(tag);
       }
     }
 

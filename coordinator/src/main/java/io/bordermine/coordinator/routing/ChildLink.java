@@ -61,7 +61,7 @@ public final class ChildLink {
   /** Shorter messages go first. The priorities are 4 times apart, from 16 KiB on. */
   private static int selectPriority(byte[] message) {
     int bitLength = Integer.SIZE - Integer.numberOfLeadingZeros(message.length >> 13);
-    return Math.min(bitLength / 2, Connection.PRIORITY_COUNT - 1);
+    return bitLength / 2;
   }
 
   public void sendCancellation(long requestId) {

@@ -21,8 +21,10 @@ final class FrameType {
   /** Holds the type of a bulk lane whose incomplete message has been cancelled. */
   static final int CANCELLATION = 7;
 
-  /** Plus the priority: the lanes of {@code Connection.sendBulk}. */
+  /** The first of the lanes of {@code Connection.sendBulk}. */
   static final int BULK = 8;
+
+  static final int BULK_LANE_COUNT = 8;
 
   /** Set on every frame of a lane's message except the last. */
   static final int CONTINUED_FLAG = 0x80;

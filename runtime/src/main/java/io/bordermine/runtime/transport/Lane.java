@@ -6,46 +6,29 @@ import io.netty.buffer.Unpooled;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
-/** One ordered message stream of a connection: splits messages into chunks and joins them. */
+/**
+ * One ordered message stream of a connection: splits messages into chunks and joins them. The lanes
+ * of bulk messages only join; see {@link BulkQueue}.
+ */
 final class Lane {
   final int frameType;
-  private final Queue<Message> sendQueue = new ConcurrentLinkedQueue<>();
+  private final Queue<byte[]> sendQueue = new ConcurrentLinkedQueue<>();
   private int sendOffset;
   private final List<byte[]> receivedChunks = new ArrayList<>();
   private int receivedBytes;
-
-  private record Message(byte[] bytes, @Nullable Long tag) {}
 
   Lane(int frameType) {
     this.frameType = frameType;
   }
 
   /** The only method that any thread may call. */
-  void addMessage(byte[] message, @Nullable Long tag) {
-    sendQueue.add(new Message(message, tag));
-  }
-
-  /** Removes the messages with {@code tag}, and returns what they still held of the queue. */
-  long removeMessages(Long tag) {
-    long removedBytes = 0;
-    if (isContinued() && tag.equals(sendQueue.element().tag())) {
-      removedBytes -= sendOffset;
-      sendOffset = 0;
-    }
-    for (Iterator<Message> messages = sendQueue.iterator(); messages.hasNext(); ) {
-      Message message = messages.next();
-      if (tag.equals(message.tag())) {
-        messages.remove();
-        removedBytes += TcpConnection.getQueuedSize(message.bytes());
-      }
-    }
-    return removedBytes;
+  void addMessage(byte[] message) {
+    sendQueue.add(message);
   }
 
   boolean hasChunk() {
@@ -53,7 +36,7 @@ final class Lane {
   }
 
   ByteBuf takeChunk() {
-    byte[] message = sendQueue.element().bytes();
+    byte[] message = sendQueue.element();
     int length = Math.min(message.length - sendOffset, FrameType.MAX_PAYLOAD_BYTES);
     ByteBuf chunk = Unpooled.wrappedBuffer(message, sendOffset, length);
     sendOffset += length;

@@ -21,9 +21,9 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,12 +51,12 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private final SentByteCounter sentBytes = new SentByteCounter();
   private final Lane messageLane = new Lane(FrameType.MESSAGE);
   private final List<Lane> bulkLanes =
-      IntStream.range(0, PRIORITY_COUNT)
-          .mapToObj(priority -> new Lane(FrameType.BULK + priority))
+      IntStream.range(0, FrameType.BULK_LANE_COUNT)
+          .mapToObj(index -> new Lane(FrameType.BULK + index))
           .toList();
   private final Lane revocationLane = new Lane(FrameType.REVOCATIONS);
-  private final List<Lane> lanesByPriority =
-      Stream.concat(Stream.of(revocationLane, messageLane), bulkLanes.stream()).toList();
+  private final List<Lane> urgentLanes = List.of(revocationLane, messageLane);
+  private final BulkQueue bulkQueue = new BulkQueue();
   private final BulkWindow window = new BulkWindow();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
@@ -105,7 +105,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   public void send(byte[] message) {
-    enqueueMessage(messageLane, message, null);
+    enqueueMessage(message, messageLane::addMessage);
   }
 
   @Override
@@ -115,24 +115,27 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   public void sendBulk(byte[] message, int priority) {
-    enqueueMessage(bulkLanes.get(priority), message, null);
+    enqueueMessage(message, bytes -> bulkQueue.addMessage(bytes, priority, null));
   }
 
   @Override
   public void sendBulk(byte[] message, int priority, long tag) {
-    enqueueMessage(bulkLanes.get(priority), message, tag);
+    enqueueMessage(message, bytes -> bulkQueue.addMessage(bytes, priority, tag));
+  }
+
+  @Override
+  public boolean promoteBulk(long tag, int priority) {
+    return bulkQueue.promoteMessages(tag, priority);
   }
 
   @Override
   public void cancelBulk(long tag) {
     runOnChannelThread(() -> {
-      for (Lane lane : bulkLanes) {
-        boolean wasContinued = lane.isContinued();
-        queuedBytes.addAndGet(-lane.removeMessages(tag));
-        if (wasContinued && !lane.isContinued()) {
-          writeFrame(FrameType.CANCELLATION, Unpooled.copyInt(lane.frameType));
-        }
-      }
+      BulkQueue.Removal removal = bulkQueue.removeMessages(tag);
+      queuedBytes.addAndGet(-removal.byteCount());
+      removal
+          .frameTypes()
+          .forEach(type -> writeFrame(FrameType.CANCELLATION, Unpooled.copyInt(type)));
       flushLanes();
     });
   }
@@ -227,7 +230,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   }
 
   private Lane getBulkLane(int frameType) throws ProtocolException {
-    if (frameType < FrameType.BULK || frameType >= FrameType.BULK + PRIORITY_COUNT) {
+    if (frameType < FrameType.BULK || frameType >= FrameType.BULK + FrameType.BULK_LANE_COUNT) {
       throw new ProtocolException("unknown frame type " + frameType);
     }
     return bulkLanes.get(frameType - FrameType.BULK);
@@ -305,7 +308,9 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
     closed = true;
     network.removeNamedPeer(this);
-    lanesByPriority.forEach(Lane::clear);
+    urgentLanes.forEach(Lane::clear);
+    bulkLanes.forEach(Lane::clear);
+    bulkQueue.clear();
     if (channel.isActive()) {
       writeFrame(FrameType.CLOSE, Unpooled.copiedBuffer("%.1000s".formatted(reason), UTF_8));
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
@@ -374,13 +379,13 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
   }
 
-  private void enqueueMessage(Lane lane, byte[] message, @Nullable Long tag) {
+  private void enqueueMessage(byte[] message, Consumer<byte[]> queue) {
     if (message.length > TcpNetwork.MAX_MESSAGE_BYTES) {
       closeOverLimit("message", message.length, TcpNetwork.MAX_MESSAGE_BYTES);
     } else if (queuedBytes.addAndGet(getQueuedSize(message)) > MAX_QUEUED_BYTES) {
       closeOverLimit("send queue", queuedBytes.get(), MAX_QUEUED_BYTES);
     } else if (!closed) {
-      lane.addMessage(message, tag);
+      queue.accept(message);
       scheduleFlush();
     }
   }
@@ -411,23 +416,15 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     if (!helloSent) {
       return;
     }
-    for (Lane lane : lanesByPriority) {
-      boolean bulk = lane.frameType >= FrameType.BULK;
-      while (lane.hasChunk() && channel.isWritable() && (!bulk || window.isOpen())) {
-        // After `hasChunk`, because a later message may already have the next version's format.
-        closeIfOutdated();
-        if (closed) {
-          break;
-        }
-        ByteBuf chunk = lane.takeChunk();
-        int length = chunk.readableBytes();
-        if (bulk) {
-          window.recordSend(length, System.nanoTime());
-        }
-        queuedBytes.addAndGet(-(long) length - (lane.isContinued() ? 0 : QUEUE_ENTRY_BYTES));
-        writeAcknowledgement();
-        writeChunk(lane, chunk);
+    for (Lane lane : urgentLanes) {
+      while (lane.hasChunk() && canWrite()) {
+        writeChunk(lane.frameType, lane.takeChunk(), lane.isContinued());
       }
+    }
+    while (window.isOpen() && bulkQueue.hasChunk() && canWrite()) {
+      BulkQueue.Chunk chunk = bulkQueue.takeChunk();
+      window.recordSend(chunk.payload().readableBytes(), System.nanoTime());
+      writeChunk(chunk.frameType(), chunk.payload(), chunk.isContinued());
     }
     // A flush passes through TLS even if nothing has been written.
     if (hasUnflushedFrames) {
@@ -436,15 +433,24 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
   }
 
-  private void writeChunk(Lane lane, ByteBuf chunk) {
-    writeFrame(lane.frameType | (lane.isContinued() ? FrameType.CONTINUED_FLAG : 0), chunk);
+  /** Call it after {@code hasChunk}: a later message may already have the next version's format. */
+  private boolean canWrite() {
+    closeIfOutdated();
+    return !closed && channel.isWritable();
+  }
+
+  private void writeChunk(int frameType, ByteBuf chunk, boolean isContinued) {
+    queuedBytes.addAndGet(-(long) chunk.readableBytes() - (isContinued ? 0 : QUEUE_ENTRY_BYTES));
+    writeAcknowledgement();
+    writeFrame(frameType | (isContinued ? FrameType.CONTINUED_FLAG : 0), chunk);
   }
 
   /** A revoked node still serves its own clients, so it needs the list to refuse their tokens. */
   private void closeRevokedPeer() {
-    security.takeNewerRevocations().ifPresent(list -> revocationLane.addMessage(list, null));
+    security.takeNewerRevocations().ifPresent(revocationLane::addMessage);
     while (revocationLane.hasChunk()) {
-      writeChunk(revocationLane, revocationLane.takeChunk());
+      writeChunk(
+          revocationLane.frameType, revocationLane.takeChunk(), revocationLane.isContinued());
     }
     closeWithReason("certificate is revoked");
   }
@@ -473,7 +479,9 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       long millis = network.getTickInterval().toMillis() * SILENCE_TIMEOUT_TICKS;
       closeWithReason("peer was silent for " + millis + " ms");
     } else if (helloReceived) {
-      security.takeNewerRevocations().ifPresent(list -> enqueueMessage(revocationLane, list, null));
+      security
+          .takeNewerRevocations()
+          .ifPresent(list -> enqueueMessage(list, revocationLane::addMessage));
       if (++ticksSinceWrite >= KEEPALIVE_TICKS) {
         writeFrame(FrameType.KEEPALIVE, Unpooled.EMPTY_BUFFER);
         flushLanes();

@@ -5,6 +5,7 @@ import static io.bordermine.runtime.transport.TransportFixture.FAST_TICK;
 import static io.bordermine.runtime.transport.TransportFixture.assertContains;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -83,6 +84,20 @@ final class TcpNetworkTest {
     server.connection().sendBulk(new byte[50_000], Connection.DEFAULT_PRIORITY - 1);
     assertEquals(50_000, client.takeMessage().length);
     assertTrue(server.connection().getSentBytes() < 3 << 20);
+  }
+
+  @Test
+  void promotedMessageOvertakesInTransit() throws Exception {
+    Endpoint client =
+        fixture.openConnection(network.withLinkLimit(new LinkLimit(20, 10), _ -> true), address);
+    Endpoint server = fixture.takeAccepted();
+    byte[] expected = createBytes(1 << 20);
+    client.connection().sendBulk(new byte[100 << 20], 100, 1);
+    client.connection().sendBulk(expected, 200, 2);
+    assertTrue(server.events().progress().tryAcquire(60, TimeUnit.SECONDS));
+    assertTrue(client.connection().promoteBulk(2, 99));
+    assertArrayEquals(expected, server.takeMessage());
+    assertFalse(client.connection().promoteBulk(2, 99));
   }
 
   @Test

@@ -28,7 +28,10 @@ final class RequestTracker {
 
   private static final int LARGE_REPLY_BYTES = 64 << 10;
 
-  /** A large reply is presumed in transit for this long plus its time on a 1 Mbit/s link. */
+  /**
+   * A large reply is in transit while it is queued, and for at least this long plus its time on a 1
+   * Mbit/s link.
+   */
   private static final Duration MIN_TRANSIT_TIME = Duration.ofSeconds(1);
 
   private static final long TRANSIT_NANOS_PER_BYTE = 8_000;
@@ -50,7 +53,7 @@ final class RequestTracker {
   /** A request in progress, with the link of its latest repeat. */
   private record Attempt(Uplink.Link link, Request request, Job job) {}
 
-  private record SentReply(Uplink.Link link, long arrivalNanos) {}
+  private record SentReply(Uplink.Link link, int byteCount, long arrivalNanos) {}
 
   RequestTracker(NodeRuntime runtime, String site, SharedResources shared, BorderMetrics metrics) {
     this.runtime = runtime;
@@ -72,7 +75,8 @@ final class RequestTracker {
     SentReply sent = sentReplies.get(key);
     if (sent != null
         && sent.link.equals(link)
-        && runtime.loop().nanoTime() - sent.arrivalNanos < 0) {
+        && (ReplyOrder.promoteReply(link, request, sent.byteCount)
+            || runtime.loop().nanoTime() - sent.arrivalNanos < 0)) {
       return;
     }
     Job job = shared.createJob(runtime, site, WorkClass.classifyRequest(request));
@@ -133,7 +137,8 @@ final class RequestTracker {
     if (byteCount >= LARGE_REPLY_BYTES) {
       long transitNanos = MIN_TRANSIT_TIME.toNanos() + byteCount * TRANSIT_NANOS_PER_BYTE;
       sentReplies.put(
-          new Key(request), new SentReply(link, runtime.loop().nanoTime() + transitNanos));
+          new Key(request),
+          new SentReply(link, byteCount, runtime.loop().nanoTime() + transitNanos));
     }
     ReplyOrder.sendReply(link, request, message);
   }

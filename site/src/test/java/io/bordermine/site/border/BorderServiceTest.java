@@ -230,6 +230,21 @@ class BorderServiceTest {
   }
 
   @Test
+  void repeatIsDroppedWhileTheReplyIsQueuedOnASlowLink() {
+    Set<String> longBasket =
+        IntStream.range(0, 20_000).mapToObj(item -> "i" + item).collect(toSet());
+    Request.Builder request =
+        coordinator.createExpansion(step, log.insertBatch(nCopies(2, longBasket)));
+    coordinator.simulation.getNetwork().limitBandwidth("site", "coordinator", 5000);
+    for (int repeat = 0; repeat < 3; repeat++) {
+      coordinator.sendRequest(request);
+      coordinator.simulation.runFor(Duration.ofSeconds(4));
+    }
+    coordinator.simulation.runFor(Duration.ofMinutes(5));
+    assertEquals(1, coordinator.outcomes.size());
+  }
+
+  @Test
   void itemIdsAndCountsMayExceedSixteenBits() {
     List<String> names = IntStream.range(0, 70_000).mapToObj(item -> "i" + item).toList();
     SitePosition from = log.insertBatch(List.of(Set.copyOf(names), Set.of("i1", "i69999")));
