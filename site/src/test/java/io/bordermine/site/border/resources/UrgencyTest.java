@@ -4,9 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.counting.ScanContext;
+import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.Simulation;
-import java.time.Duration;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -38,8 +40,17 @@ class UrgencyTest {
           new SynchronousQueue<>(),
           Thread.ofPlatform().daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
-  private final Simulation simulation = new Simulation(1);
-  private final NodeRuntime node = simulation.addNode("site").start();
+  private final NodeRuntime node = new Simulation(1).addNode("site").start();
+  private final AtomicLong clockNanos = new AtomicLong();
+
+  /** The scheduler uses only the loop's clock. */
+  private final EventLoop loop =
+      (EventLoop)
+          Proxy.newProxyInstance(
+              EventLoop.class.getClassLoader(),
+              new Class<?>[] {EventLoop.class},
+              (_, _, _) -> clockNanos.get());
+
   private final SharedResources shared =
       new SharedResources(BorderTuning.DEFAULT, new ProcessMemory(16L << 30));
   private int coreCount = 1;
@@ -182,11 +193,9 @@ class UrgencyTest {
     assertTrue(queued.join());
   }
 
-  /** A node's clock shows the time of its last task. */
+  /** In one jump, because a thread that saw a time in between could start and end a turn. */
   private void advanceClock(int sliceCount) {
-    Duration duration = BorderTuning.DEFAULT.timeSlice().multipliedBy(sliceCount);
-    node.loop().schedule(duration, () -> {});
-    simulation.runFor(duration.multipliedBy(2));
+    clockNanos.addAndGet(sliceCount * BorderTuning.DEFAULT.timeSlice().toNanos());
   }
 
   private static CountMove createMove(int itemsetCount, int basketCount) {
@@ -200,7 +209,7 @@ class UrgencyTest {
   private Job createJob(String site, WorkClass workClass) {
     var runtime =
         new NodeRuntime(
-            node.loop(), node.network(), node.disk(), pool, pool, pool, coreCount, node.random());
+            loop, node.network(), node.disk(), pool, pool, pool, coreCount, node.random());
     return shared.createJob(runtime, site, workClass);
   }
 
