@@ -25,12 +25,9 @@ public final class ReplyOrder {
     }
   }
 
-  /**
-   * Gives an earlier reply of {@code byteCount} bytes the class of the repeated {@code request}.
-   * Returns whether that reply is still being sent.
-   */
-  public static boolean promoteReply(Uplink.Link link, Request request, int byteCount) {
-    return link.promoteBulk(request.getId(), selectPriority(request, byteCount));
+  /** Gives a queued reply of {@code byteCount} bytes the class of the repeated {@code request}. */
+  public static void promoteReply(Uplink.Link link, Request request, int byteCount) {
+    link.promoteBulk(request.getId(), selectPriority(request, byteCount));
   }
 
   /** Orders by class, and within it a reply overtakes those of at least twice its size. */

@@ -218,9 +218,12 @@ public final class Uplink {
       connection.sendBulk(reply.toByteArray(), priority, requestId);
     }
 
-    /** Returns whether a reply to {@code requestId} is still being sent. */
-    boolean promoteBulk(long requestId, int priority) {
-      return connection.promoteBulk(requestId, priority);
+    void promoteBulk(long requestId, int priority) {
+      var _ = connection.promoteBulk(requestId, priority);
+    }
+
+    public boolean isSendingReply(long requestId) {
+      return connection.promoteBulk(requestId, Integer.MAX_VALUE);
     }
 
     /** Tells the parent that {@code site} cannot answer {@code requestId} through this link now. */

@@ -1,6 +1,5 @@
 package io.bordermine.site.border;
 
-import io.bordermine.protocol.LruMap;
 import io.bordermine.protocol.ReplyOrder;
 import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.Position;
@@ -16,6 +15,7 @@ import io.bordermine.site.border.resources.RefusalException;
 import io.bordermine.site.border.resources.SharedResources;
 import io.bordermine.site.border.resources.WorkClass;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -35,14 +35,13 @@ final class RequestTracker {
   private static final Duration MIN_TRANSIT_TIME = Duration.ofSeconds(1);
 
   private static final long TRANSIT_NANOS_PER_BYTE = 8_000;
-  private static final int SENT_REPLY_CAPACITY = 16;
 
   private final NodeRuntime runtime;
   private final String site;
   private final SharedResources shared;
   private final BorderMetrics metrics;
   private final Map<Key, Attempt> attempts = new LinkedHashMap<>();
-  private final Map<Key, SentReply> sentReplies = new LruMap<>(SENT_REPLY_CAPACITY);
+  private final Map<Key, SentReply> sentReplies = new HashMap<>();
 
   private record Key(long id, Position from, Position to) {
     Key(Request request) {
@@ -73,10 +72,8 @@ final class RequestTracker {
       return;
     }
     SentReply sent = sentReplies.get(key);
-    if (sent != null
-        && sent.link.equals(link)
-        && (ReplyOrder.promoteReply(link, request, sent.byteCount)
-            || runtime.loop().nanoTime() - sent.arrivalNanos < 0)) {
+    if (sent != null && sent.link.equals(link) && isInTransit(key, sent)) {
+      ReplyOrder.promoteReply(link, request, sent.byteCount);
       return;
     }
     Job job = shared.createJob(runtime, site, WorkClass.classifyRequest(request));
@@ -101,6 +98,10 @@ final class RequestTracker {
                   }
                 },
                 runtime.loop());
+  }
+
+  private boolean isInTransit(Key key, SentReply sent) {
+    return runtime.loop().nanoTime() - sent.arrivalNanos < 0 || sent.link.isSendingReply(key.id);
   }
 
   private void commitEvent(SiteTaskEvent event, Attempt attempt, Reply.Builder reply) {
@@ -136,6 +137,7 @@ final class RequestTracker {
     metrics.recordReply(formatTag(request.getTaskCase()), byteCount);
     if (byteCount >= LARGE_REPLY_BYTES) {
       long transitNanos = MIN_TRANSIT_TIME.toNanos() + byteCount * TRANSIT_NANOS_PER_BYTE;
+      sentReplies.entrySet().removeIf(sent -> !isInTransit(sent.getKey(), sent.getValue()));
       sentReplies.put(
           new Key(request),
           new SentReply(link, byteCount, runtime.loop().nanoTime() + transitNanos));
