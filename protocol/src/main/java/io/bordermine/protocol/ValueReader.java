@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the values of {@link VectorCodec#encode}, a part at a time. */
 final class ValueReader {
-  private final boolean signed;
+  private final SignCoding signs;
   private final int shift;
 
   /** If present, {@link #numbers} omits the zeros, and these are the lengths of their runs. */
@@ -27,7 +27,7 @@ final class ValueReader {
   private long consumedZeroCount;
 
   ValueReader(CodedInputStream input, int length) throws IOException {
-    signed = input.readBool();
+    signs = SignCoding.readFrom(input);
     shift = input.readUInt32();
     zeroRuns = input.readBool() ? new NumberReader(input) : null;
     numbers = new NumberReader(input);
@@ -72,6 +72,6 @@ final class ValueReader {
   }
 
   private long restoreValue(long number) {
-    return (signed ? CodedInputStream.decodeZigZag64(number + 1) : number + 1) << shift;
+    return signs.toValue(number) << shift;
   }
 }

@@ -23,20 +23,28 @@ public final class VectorCodec {
   public enum Goal {
     SIZE,
 
+    /** The same, and an expiry takes a seventh fewer bytes. Version 5 cannot read it. */
+    SIZE_WITH_NEGATION,
+
     /** It takes up to 14% more bytes, and a fifth to two thirds of the time to decode. */
     SPEED,
 
     /**
      * The same, with the forms of long vectors also for short ones. The simulation has no others.
      */
-    SPEED_AT_ANY_LENGTH
+    SPEED_AT_ANY_LENGTH;
+
+    public boolean minimizesSize() {
+      return this == SIZE || this == SIZE_WITH_NEGATION;
+    }
   }
 
   /** A step waits for the slowest link, but the refreshes on fast links wait for the leader. */
   public static Goal selectGoal(Request request) {
-    return request.getAdvance().getAcceptsJoinCoding() && !request.getSlowLink()
-        ? Goal.SPEED
-        : Goal.SIZE;
+    if (request.getAdvance().getAcceptsJoinCoding() && !request.getSlowLink()) {
+      return Goal.SPEED;
+    }
+    return request.getAdvance().getAcceptsNegation() ? Goal.SIZE_WITH_NEGATION : Goal.SIZE;
   }
 
   public static ByteString encode(SparseVector vector) {
@@ -44,7 +52,7 @@ public final class VectorCodec {
   }
 
   public static ByteString encode(SparseVector vector, Goal goal) {
-    return goal == Goal.SIZE
+    return goal.minimizesSize()
         ? encodeSparse(vector, goal)
         : ByteVectorCodec.tryEncode(vector, goal == Goal.SPEED_AT_ANY_LENGTH)
             .orElseGet(() -> encodeSparse(vector, Goal.SPEED));
@@ -59,13 +67,13 @@ public final class VectorCodec {
       for (long value : vector.values()) {
         usedBits |= value;
       }
-      boolean signed = usedBits < 0;
       // Excesses are multiples of a power of two.
       int shift = Long.numberOfTrailingZeros(usedBits);
+      SignCoding signs =
+          SignCoding.selectFor(vector.values(), shift, goal == Goal.SIZE_WITH_NEGATION);
       long[] numbers = new long[vector.size()];
       for (int index = 0; index < numbers.length; index++) {
-        long value = vector.values()[index] >> shift;
-        numbers[index] = (signed ? CodedOutputStream.encodeZigZag64(value) : value) - 1;
+        numbers[index] = signs.toNumber(vector.values()[index] >> shift);
       }
       if (ByteGaps.isSuitedTo(vector.keys())) {
         VectorFormat.BYTE_GAPS.writePrefix(output);
@@ -73,7 +81,7 @@ public final class VectorCodec {
       } else {
         writeKeys(vector.keys(), goal, output);
       }
-      output.writeBoolNoTag(signed);
+      signs.writeTo(output);
       output.writeUInt32NoTag(shift);
       writeValueNumbers(numbers, goal, output);
     });

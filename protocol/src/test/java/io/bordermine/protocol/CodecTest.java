@@ -174,6 +174,27 @@ class CodecTest {
   }
 
   @Test
+  void negationShortensAnExpiryWithAFewInsertsAndKeepsEveryValue() {
+    Random random = new Random(12);
+    for (long factor : new long[] {1, 8, 1L << 40}) {
+      long[] values = new long[50_000];
+      Arrays.setAll(
+          values,
+          _ -> factor * (random.nextInt(200) == 0 ? random.nextInt(300) : -random.nextInt(100)));
+      SparseVector expected = SparseVector.fromDense(values, 0);
+      ByteString bytes = VectorCodec.encode(expected, VectorCodec.Goal.SIZE_WITH_NEGATION);
+      assertArrayEquals(expected.values(), VectorCodec.decode(bytes).values());
+      assertTrue(bytes.size() < 0.9 * VectorCodec.encode(expected).size());
+    }
+    for (long[] values : new long[][] {{-1}, {-1L << 56, -1}, {-1, 1}, {1L << 57}}) {
+      ByteString bytes =
+          VectorCodec.encode(
+              SparseVector.fromDense(values, 0), VectorCodec.Goal.SIZE_WITH_NEGATION);
+      assertArrayEquals(values, VectorCodec.decode(bytes).values());
+    }
+  }
+
+  @Test
   void vectorWithAllContextsAndMagnitudesSurvivesEncoding() {
     Random random = new Random(8);
     long[] values = new long[600_000];

@@ -152,7 +152,8 @@ final class TaskRunner {
         task.getPrepareOnly() || task.getBaseVersion() == Plan.EMPTY.getVersion()
             ? null
             : forecasts.findExpiredForecast(range);
-    Goal goal = VectorCodec.selectGoal(request) == Goal.SIZE ? Goal.SIZE : tuning.fastLinkGoal();
+    Goal requested = VectorCodec.selectGoal(request);
+    Goal goal = requested.minimizesSize() ? requested : tuning.fastLinkGoal();
     if (forecast != null) {
       return encodeReport(advance.report().subtract(forecast), goal, replyRange);
     }

@@ -65,6 +65,9 @@ public final class SiteAdvancer {
   /** A large plan's reply has 256 KB from about the baskets of a bulk load divided by this. */
   private static final int LONG_REFRESH_DIVISOR = 10;
 
+  /** The reply log stores a reply as it is, so all coordinators must read that form. */
+  private static final int NEGATION_VERSION = 6;
+
   /** A count with its share of the excesses, as it is received and as it is stored. */
   private static final int REPLY_BYTES_PER_ITEMSET = 3;
 
@@ -554,14 +557,19 @@ public final class SiteAdvancer {
             copies.preferredNodes, getRefreshRetryDelay(), size == RefreshSize.SHORT);
   }
 
+  private AdvanceTask.Builder createTask(PlanVersion base, PlanVersion target) {
+    return AdvanceTask.newBuilder()
+        .setBaseVersion(base.id())
+        .setPlanVersion(target.id())
+        .setAcceptsNegation(context.runtime().network().getClusterVersion() >= NEGATION_VERSION);
+  }
+
   private Call createRefresh(PlanVersion version, RefreshSize size, boolean awaitsCommit) {
     return dispatcher.createCall(
         refreshPriority
             .createRequest()
             .setAdvance(
-                AdvanceTask.newBuilder()
-                    .setBaseVersion(version.id())
-                    .setPlanVersion(version.id())
+                createTask(version, version)
                     .setAcceptsJoinCoding(true)
                     .setAwaitsCommit(awaitsCommit)),
         getRefreshRouting(size),
@@ -570,9 +578,7 @@ public final class SiteAdvancer {
 
   private Call createStep(PlanVersion base, PlanVersion newest) {
     AdvanceTask.Builder task =
-        AdvanceTask.newBuilder()
-            .setBaseVersion(base.id())
-            .setPlanVersion(newest.id())
+        createTask(base, newest)
             .setMaxNamedItemCount(CountSums.computeMaxNamedItemCount(context.settings()));
 
     Request.Builder request = stepPriority.createRequest();
