@@ -210,7 +210,9 @@ public final class SizeCurve {
   public long estimateCount(double size) {
     double ratio = (getProvenSize(lowestCompleteCount) + 1) / size;
     double exponent = Math.max(1, computeExponent(cumulativeSizes, 0, 1));
-    return (long) Math.ceil(lowestCompleteCount * Math.pow(ratio, 1 / exponent));
+    // The proven size is that of the next bucket's lowest count, which is up to 6% higher.
+    long provenCount = getLowestCount(findBucketFrom(lowestCompleteCount));
+    return (long) Math.ceil(provenCount * Math.pow(ratio, 1 / exponent));
   }
 
   /** Measures the growth over {@code width} octaves, from {@code start} above the lowest count. */
