@@ -3,6 +3,7 @@ package io.bordermine.systemtests.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
@@ -145,6 +146,65 @@ class LaunchTest extends SimulatedClusterTest {
     assertEquals(300, client.queryCounts("2%").get("oil"));
     assertEquals(
         List.of(false, false, false), steps.stream().map(AdvanceTask::getPrepareOnly).toList());
+  }
+
+  /** The pair is above the tier's support and below the query's, so it could share the step. */
+  @Test
+  void stepForANewItemLeavesOutOtherItemsets() {
+    startCluster(3);
+    insertAtEverySite("3800x rye / 100x tea / 100x jam");
+    client.queryCounts("2%");
+    runSeconds(3);
+    List<AdvanceTask> steps = recordSteps();
+
+    client.insertBatch(0, "270x tea jam / 900x oil");
+
+    assertEquals(900, client.queryCounts("4%").get("oil"));
+    assertEquals(
+        List.of(false, false, false),
+        steps.stream().limit(3).map(AdvanceTask::getPrepareOnly).toList());
+    assertEquals(270, client.queryCounts("2%").get("jam tea"));
+  }
+
+  /** C331. A preparation that gets no reply stands for the passes over the windows. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void launchDoesNotWaitForThePreparationForAJoiningSite(long testSeed) {
+    seed = testSeed;
+    startCluster(SimulatedCluster.Shape.createFlat(6).withThreeCoordinators());
+    for (int index = 0; index < 4; index++) {
+      client.insertBatch(index, "3600x rye / 200x tea / 200x jam");
+    }
+    client.insertBatch(4, "10x rye");
+    client.insertBatch(5, "1000x tea jam");
+    var site = cluster.sites.get(5);
+    client.history.startAbsence(site);
+    cluster.simulation.waitFor(
+        cluster.getLeader().getMembership().retireSite(site.id()), SimulatedCluster.TIMEOUT);
+    client.queryCounts("2%");
+    runSeconds(3);
+    cluster.sites.get(4).nodes().forEach(node -> node.machine.losePower());
+    cluster.getLeader().machine.losePower();
+    runSeconds(15);
+    var network = cluster.simulation.getNetwork();
+    network.setDropFilter(message -> parseAdvance(message).getPrepareOnly());
+    long stepCount = cluster.sumCounter(STEPS);
+    var addition = cluster.getLeader().getMembership().addSite(site.toSiteNodes());
+    runSeconds(3);
+    assertEquals(stepCount + 1, cluster.sumCounter(STEPS));
+
+    client.insertBatch(0, "600x oil");
+    sendTimedQuery("2%");
+    runSeconds(2);
+
+    assertNotEquals(-1, waitsMillis.getFirst());
+    network.setDropFilter(_ -> false);
+    cluster.simulation.waitFor(addition, SimulatedCluster.TIMEOUT);
+    client.history.endAbsence(site);
+    cluster.sites.get(4).nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    Map<String, Long> counts = client.queryCounts("2%");
+    assertEquals(600, counts.get("oil"));
+    assertEquals(1000, counts.get("jam tea"));
   }
 
   /** The sites read their whole windows for these, so their refreshes must go on meanwhile. */

@@ -34,7 +34,7 @@ final class EarlyPolls {
   static final double MIN_RATE = 0.05 / TRIGGER_SECONDS;
 
   /** More itemsets than this come from dense data, where polling early would multiply the plan. */
-  private static final int MAX_ITEMSET_COUNT = 50_000;
+  static final int MAX_ITEMSET_COUNT = 50_000;
 
   private final long minCount;
   private final long quotaSum;
@@ -47,7 +47,8 @@ final class EarlyPolls {
   private final LongArrayList joinBounds = new LongArrayList();
   private boolean due;
 
-  EarlyPolls(CountSums sums, TierSnapshot snapshot, long minCount, ItemTrend trend) {
+  /** Leaves out the itemsets whose rarest item has an id below {@code firstItem}. */
+  EarlyPolls(CountSums sums, TierSnapshot snapshot, long minCount, ItemTrend trend, int firstItem) {
     TierLayout layout = snapshot.getLayout();
     this.minCount = minCount;
     quotaSum = layout.getPresentQuotaSum();
@@ -63,7 +64,7 @@ final class EarlyPolls {
         due |= cap >= computeTrigger(rate);
       }
     });
-    for (int item = 0; item < trend.getItemCount(); item++) {
+    for (int item = firstItem; item < trend.getItemCount(); item++) {
       double rate = trend.computeRate(item, layout.plan().getItemNames().get(item));
       if (rate >= MIN_RATE) {
         addSubtree(snapshot, search, layout.plan().findChild(Plan.ROOT, item), rate);

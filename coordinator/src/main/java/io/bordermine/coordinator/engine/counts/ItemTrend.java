@@ -1,11 +1,15 @@
 package io.bordermine.coordinator.engine.counts;
 
 import io.bordermine.core.plan.Plan;
+import io.bordermine.core.plan.PlanDelta;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleBinaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How fast the supports of a tier's single items rise, from samples of its counts. Immutable. */
@@ -38,6 +42,7 @@ public final class ItemTrend {
    * @param initialItemCount see {@link PlanVersion}
    * @param tracked by item id
    * @param named the caps of the untracked items that some site names
+   * @param polled the items that a step is adding. Their caps lack the sites that have taken it.
    * @param quota the cap of all other items
    */
   private record Sample(
@@ -48,6 +53,7 @@ public final class ItemTrend {
       int initialItemCount,
       double[] tracked,
       Map<String, Double> named,
+      List<String> polled,
       double quota) {
     double getCap(String name) {
       return named.getOrDefault(name, quota);
@@ -102,27 +108,29 @@ public final class ItemTrend {
             layout.settled().initialItemCount(),
             tracked,
             named,
+            List.copyOf(plan.getItemNames().subList(itemCount, plan.getItemNames().size())),
             layout.quotaSum() / basketCount);
     Arrivals latest = measureArrivals(sample, plan.getItemNames());
-    if (current != null && current.siteCount() != sample.siteCount()) {
-      // The earlier baselines give no rate, and a launch cannot wait until they are replaced.
-      return new ItemTrend(null, sample, sample, latest);
+    if (nextBaseline != null && nextBaseline.siteCount() != sample.siteCount()) {
+      // The earlier baselines give no rate, so the earlier rates hold until the next sample.
+      return new ItemTrend(baseline, sample, current, latest);
     }
     if (nextBaseline == null || timeNanos - nextBaseline.timeNanos() > SAMPLE_PERIOD.toNanos()) {
       return new ItemTrend(nextBaseline, sample, sample, latest);
     }
-    return new ItemTrend(baseline == null ? nextBaseline : baseline, nextBaseline, sample, latest);
+    boolean keepsBaseline = baseline != null && baseline.siteCount() == sample.siteCount();
+    return new ItemTrend(keepsBaseline ? baseline : nextBaseline, nextBaseline, sample, latest);
   }
 
   private Arrivals measureArrivals(Sample to, List<String> itemNames) {
-    if (arrivals == null || isBulkLoad(arrivals.end(), to)) {
+    if (arrivals == null || hasWindowJump(arrivals.end(), to)) {
       return new Arrivals(to, 0, Map.of());
     }
     Sample from = arrivals.end();
     long insertedCount = to.insertedCount() - from.insertedCount();
     double expiredCount = from.basketCount() + insertedCount - to.basketCount();
-    if (expiredCount > insertedCount) {
-      // The expired baskets' deviations from the supports would hide the inserted ones.
+    if (expiredCount > insertedCount || to.siteCount() != from.siteCount()) {
+      // The deviations of expired baskets, or of a site's whole window, would hide the arrivals.
       return new Arrivals(to, arrivals.basketsPerSecond(), arrivals.shares());
     }
     if (insertedCount <= 0 || to.timeNanos() - from.timeNanos() < MIN_SHARE_PERIOD.toNanos()) {
@@ -153,6 +161,8 @@ public final class ItemTrend {
         shares.put(name, share);
       }
     }
+    Stream.concat(from.polled().stream(), to.polled().stream())
+        .forEach(name -> shares.put(name, getArrivalShare(name)));
     shares.values().removeIf(share -> share < MIN_SHARE);
     return new Arrivals(to, insertedCount / computeSeconds(from, to), shares);
   }
@@ -174,9 +184,34 @@ public final class ItemTrend {
    * on sale. The plan records that, so every leader finds the same items.
    */
   public boolean isNewItem(int item, String name) {
-    return current != null
-        && item >= current.initialItemCount()
-        && computeRate(item, name) >= EarlyPolls.MIN_RATE;
+    return item >= getFirstNewItem() && computeRate(item, name) >= EarlyPolls.MIN_RATE;
+  }
+
+  /** Returns the lowest id that a new item may have. */
+  int getFirstNewItem() {
+    return current == null ? Integer.MAX_VALUE : current.initialItemCount();
+  }
+
+  /**
+   * Returns whether the rarest item of each itemset that {@code step} adds to {@code base}, or
+   * expands, is new. The sites then read only their newest batches.
+   */
+  public boolean hasOnlyNewItemsets(Plan base, StepPlanner.Step step) {
+    PlanDelta delta = step.delta();
+    List<String> names = base.getItemNames();
+    return delta.quotaSupport() == base.getQuotaSupport()
+        && delta.itemNames().stream().allMatch(name -> isNewItem(names.size(), name))
+        && IntStream.concat(
+                Arrays.stream(delta.candidateKeys()).mapToInt(Plan::getKeyParent),
+                Arrays.stream(delta.expandedIndexes()).filter(index -> index < base.size()))
+            .map(index -> findRarestItem(base, index))
+            .allMatch(item -> isNewItem(item, names.get(item)));
+  }
+
+  private static int findRarestItem(Plan plan, int index) {
+    return plan.getParent(index) == Plan.ROOT
+        ? plan.getItem(index)
+        : findRarestItem(plan, plan.getParent(index));
   }
 
   /** Returns the number of items whose counts the last sample has. */
@@ -213,7 +248,10 @@ public final class ItemTrend {
 
   /** A site's first baskets arrive at once, and with them the items that only it sells. */
   private static boolean isBulkLoad(Sample from, Sample to) {
-    return to.siteCount() != from.siteCount()
-        || Math.abs(to.basketCount() / from.basketCount() - 1) > MAX_WINDOW_CHANGE;
+    return to.siteCount() != from.siteCount() || hasWindowJump(from, to);
+  }
+
+  private static boolean hasWindowJump(Sample from, Sample to) {
+    return Math.abs(to.basketCount() / from.basketCount() - 1) > MAX_WINDOW_CHANGE;
   }
 }

@@ -165,8 +165,7 @@ public final class StepPlanner {
     long reservedCount = layout.getPresentQuotaSum() + allowedWidth;
     // These bounds leave out the absent sites' widths, which use up the margin first.
     long requiredBound = minCount - allowedWidth;
-    EarlyPolls early =
-        new EarlyPolls(sums, snapshot, Floor.toCount(goal.support(), basketCount), trend);
+    EarlyPolls early = selectEarlyPolls(trend, 0);
     if (snapshot.getPollableBound() < computeTriggerBound()) {
 
       early.addPolls(joining.selectPolls(sums, layout, goal.support()));
@@ -184,7 +183,35 @@ public final class StepPlanner {
       return new Step(
           createQuotaDelta(Math.min(highestQuota, settings.alpha() * Floor.below(support))));
     }
-    return planPolls(computeTargetBound(), requiredBound, early);
+    Decision decision = planPolls(computeTargetBound(), requiredBound, early);
+    return decision instanceof Step
+        ? planNewItemStep(requiredBound, trend).orElse(decision)
+        : decision;
+  }
+
+  private EarlyPolls selectEarlyPolls(ItemTrend trend, int firstItem) {
+    return new EarlyPolls(
+        sums, snapshot, Floor.toCount(goal.support(), basketCount), trend, firstItem);
+  }
+
+  /**
+   * If only itemsets of new items have reached the threshold, returns a step for no others. Any
+   * other would add a round trip and a pass over every window to the queries' wait.
+   */
+  private Optional<Decision> planNewItemStep(long requiredBound, ItemTrend trend) {
+    if (snapshot.getPollableBound() < requiredBound
+        || trend.getFirstNewItem() == Integer.MAX_VALUE) {
+      return Optional.empty();
+    }
+    return search
+        .selectJoins(requiredBound, EarlyPolls.MAX_ITEMSET_COUNT)
+        .map(joins ->
+            createStep(
+                joins,
+                requiredBound,
+                requiredBound,
+                selectEarlyPolls(trend, trend.getFirstNewItem())))
+        .filter(decision -> decision instanceof Step step && trend.hasOnlyNewItemsets(plan, step));
   }
 
   /** Returns whether only the deferred excesses can tell if a step is due. */

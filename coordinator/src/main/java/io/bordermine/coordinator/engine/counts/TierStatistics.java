@@ -28,7 +28,7 @@ public record TierStatistics(
             / StepPlanner.MAX_QUOTA_FRACTION
             / Math.max(1, layout.basketCount()),
         trend,
-        new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), trend)
+        new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), trend, 0)
             .areDue(),
         layout.settled().size(),
         sums.getExcesses().countEntries(),

@@ -75,6 +75,7 @@ public final class Growth {
   private Priority priority = Priority.BACKGROUND;
   private int maxExpansions = MAX_EXPANSIONS;
   private int reservedSize;
+  private boolean preparationReviewed;
 
   /** Receives the outcomes on the event loop. */
   public interface Listener {
@@ -235,20 +236,62 @@ public final class Growth {
     timer = new StepTimer(context::nanoTime);
     continueWith(
         decideStep(goal, earlierTrend, joining, /* flushes= */ false),
+        outcome -> executeDecision(outcome, goal, strategy));
+  }
+
+  /** Returns whether {@link #reviewPreparation} has yet to run for the preparation in progress. */
+  public boolean hasUnreviewedPreparation() {
+    return phase instanceof Preparing && !preparationReviewed;
+  }
+
+  /**
+   * Replaces the step that the sites are preparing, if {@code goal} needs only itemsets of new
+   * items. Those take one short round trip, and the preparation may pass over every window. {@code
+   * onReplacement} runs before the listener receives that decision.
+   */
+  public void reviewPreparation(
+      StepPlanner.Goal goal,
+      ItemTrend earlierTrend,
+      StepStrategy strategy,
+      Runnable onReplacement) {
+    Preparing preparing = (Preparing) phase;
+    preparationReviewed = true;
+    StepTimer reviewTimer = new StepTimer(context::nanoTime);
+    continueWith(
+        decideStep(goal, earlierTrend, JoiningExcesses.NONE, /* flushes= */ false),
         outcome -> {
-          timer.endStage("deciding");
-          listener.onDecision(outcome.decision(), outcome.statistics());
-          if (!(outcome.decision() instanceof StepPlanner.Step step)) {
-            phase = new Idle();
-            maxExpansions = MAX_EXPANSIONS;
-          } else if (step.delta().quotaSupport() != counts.getSettled().quotaSupport()) {
-            predictStep(step.delta(), goal, strategy);
-          } else if (maxExpansions < MAX_EXPANSIONS) {
-            prepareStep(step::delta);
-          } else {
-            pollCandidates(outcome, step, goal, strategy);
+          if (phase.equals(preparing) && isAwaitedNewItemStep(outcome)) {
+            preparing.call().cancel();
+            phase = new Planning();
+            timer = reviewTimer;
+            onReplacement.run();
+            executeDecision(outcome, goal, strategy);
           }
         });
+  }
+
+  private boolean isAwaitedNewItemStep(Outcome outcome) {
+    return priority == Priority.WARM
+        && outcome.decision() instanceof StepPlanner.Step step
+        && outcome
+            .statistics()
+            .trend()
+            .hasOnlyNewItemsets(outcome.snapshot().getLayout().plan(), step);
+  }
+
+  private void executeDecision(Outcome outcome, StepPlanner.Goal goal, StepStrategy strategy) {
+    timer.endStage("deciding");
+    listener.onDecision(outcome.decision(), outcome.statistics());
+    if (!(outcome.decision() instanceof StepPlanner.Step step)) {
+      phase = new Idle();
+      maxExpansions = MAX_EXPANSIONS;
+    } else if (step.delta().quotaSupport() != counts.getSettled().quotaSupport()) {
+      predictStep(step.delta(), goal, strategy);
+    } else if (maxExpansions < MAX_EXPANSIONS) {
+      prepareStep(step::delta);
+    } else {
+      pollCandidates(outcome, step, goal, strategy);
+    }
   }
 
   /** Adding the deferred excesses can take seconds, so it is done only if they decide. */
@@ -291,15 +334,13 @@ public final class Growth {
                 Math.min(maxPlanSize, goal.siteCapacity())),
         (plan, delta) -> {
           // The sites count a new item's itemsets in their newest batches. Their refreshes wait for
-          // even
-          // that scan, so it is prepared unless a query waits for it too.
+          // even that scan, so it is prepared unless a query waits for it too.
           boolean skipsPreparation =
               strategy.skipsPreparation()
                   ? isUsualSize(step.delta()) || strategy.expectsFit()
-                  : priority == Priority.WARM
-                      && isUsualSize(delta)
+                  : isUsualSize(delta)
                       && plan.getPlan().size() <= goal.siteCapacity()
-                      && NewItemPrediction.hasOnlyNewItemsets(plan.getPlan(), delta, trend);
+                      && isAwaitedNewItemStep(outcome);
           if (skipsPreparation) {
             startVersion(plan, NO_ESTIMATES, Optional.empty());
           } else {
@@ -452,6 +493,7 @@ public final class Growth {
         });
     call.start();
     phase = new Preparing(plan, call, createBarrier(call::isPending, 0));
+    preparationReviewed = false;
   }
 
   private final class PreparationHandler implements Call.Handler {

@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Adds to a step the itemsets with a new item that will reach the threshold within two minutes. No
@@ -96,22 +95,6 @@ public final class NewItemPrediction {
       }
     }
     return step;
-  }
-
-  /** Returns whether the rarest item of each itemset that {@code step} adds or expands is new. */
-  public static boolean hasOnlyNewItemsets(Plan successor, PlanDelta step, ItemTrend trend) {
-    int addedCount = step.itemNames().size() + step.candidateKeys().length;
-    return IntStream.concat(
-            IntStream.range(successor.size() - addedCount, successor.size()),
-            Arrays.stream(step.expandedIndexes()))
-        .map(index -> findRarestItem(successor, index))
-        .allMatch(item -> trend.isNewItem(item, successor.getItemNames().get(item)));
-  }
-
-  private static int findRarestItem(Plan plan, int index) {
-    return plan.getParent(index) == Plan.ROOT
-        ? plan.getItem(index)
-        : findRarestItem(plan, plan.getParent(index));
   }
 
   private static List<Item> listItems(

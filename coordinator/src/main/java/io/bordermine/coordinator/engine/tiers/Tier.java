@@ -318,7 +318,10 @@ public final class Tier implements PersistentTier {
     return hasJoiningExcesses() && awaitedThreshold == null;
   }
 
-  /** Takes the next step toward {@code threshold}, unless one is in progress. */
+  /**
+   * Takes the next step toward {@code threshold}, unless one is in progress. A query's step for new
+   * items replaces a background step that no site has taken yet.
+   */
   void grow(Threshold threshold, Purpose purpose, GrowthInputs inputs) {
     boolean background = purpose != Purpose.QUERY;
     if (!background) {
@@ -334,6 +337,15 @@ public final class Tier implements PersistentTier {
       growth.setPriority(Priority.COLD);
     }
     Attempt attempt = new Attempt(threshold, purpose, counts.getRevision());
+    if (!background
+        && growth.hasUnreviewedPreparation()
+        && requireNonNull(lastAttempt).purpose() != Purpose.QUERY) {
+      growth.reviewPreparation(
+          createGoal(attempt, inputs),
+          getTrend(),
+          inputs.selectStrategy(this),
+          () -> recordAttempt(attempt));
+    }
     if (!growth.isIdle()
         || (background && !memory.mayRetry())
         // A step adds all deferred excesses at once, and the tier's queries would wait for that.
@@ -341,30 +353,35 @@ public final class Tier implements PersistentTier {
         || (growthStartNanos.isEmpty() && attempt.equals(lastAttempt) && !awaitsJoiningStep())) {
       return;
     }
+    recordAttempt(attempt);
+    growth.startStep(
+        createGoal(attempt, inputs), getTrend(), decidedExcesses, inputs.selectStrategy(this));
+  }
+
+  private void recordAttempt(Attempt attempt) {
     lastAttempt = attempt;
-    decidedExcesses = purpose == Purpose.QUERY ? JoiningExcesses.NONE : joiningExcesses;
-    boolean withMargin = purpose == Purpose.MARGIN || (!isServing() && isMarginCheap());
+    decidedExcesses = attempt.purpose() == Purpose.QUERY ? JoiningExcesses.NONE : joiningExcesses;
+  }
+
+  private StepPlanner.Goal createGoal(Attempt attempt, GrowthInputs inputs) {
+    boolean withMargin = attempt.purpose() == Purpose.MARGIN || (!isServing() && isMarginCheap());
     long[] windowSizes =
         counts.getContributions().keySet().stream()
             .mapToLong(site -> site.getVerified().getPosition().getBasketCount())
             .toArray();
-    growth.startStep(
-        new StepPlanner.Goal(
-            id,
-            threshold,
-            selectTriggerFactor(purpose),
-            support,
-            withMargin ? Floor.below(support) : support,
-            computeAbsentChanges(inputs.getPublishedCut()),
-            windowSizes,
-            isServing() && !marginPending ? steps.getMaxMarginPolls() : Integer.MAX_VALUE,
-            growth.getMaxExpansions(),
-            inputs.getSiteCapacity(this),
-            isServing() ? Map.of() : inputs.getItemRanks(this),
-            isServing() ? Integer.MAX_VALUE : firstPlanSize),
-        getTrend(),
-        decidedExcesses,
-        inputs.selectStrategy(this));
+    return new StepPlanner.Goal(
+        id,
+        attempt.threshold(),
+        selectTriggerFactor(attempt.purpose()),
+        support,
+        withMargin ? Floor.below(support) : support,
+        computeAbsentChanges(inputs.getPublishedCut()),
+        windowSizes,
+        isServing() && !marginPending ? steps.getMaxMarginPolls() : Integer.MAX_VALUE,
+        growth.getMaxExpansions(),
+        inputs.getSiteCapacity(this),
+        isServing() ? Map.of() : inputs.getItemRanks(this),
+        isServing() ? Integer.MAX_VALUE : firstPlanSize);
   }
 
   /** A query waits for the margin only in a small tier that many more queries will use. */
