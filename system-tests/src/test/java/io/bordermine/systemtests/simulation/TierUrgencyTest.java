@@ -214,6 +214,45 @@ class TierUrgencyTest extends SimulatedClusterTest {
     assertTrue(listDeepRequestsFrom(start).stream().allMatch(sent -> sent.request().getCold()));
   }
 
+  /** The step begins while the site is unreachable, and waits for another site. */
+  @Test
+  void standbyCopyTakesAStepAndItsBacklogInOneRequest() {
+    startTiers(Shape.createFlat(3));
+    SimulatedCluster.Site site = cluster.sites.getFirst();
+    setUplinks(List.of(site.primary()), false);
+    runSeconds(12);
+    dropsReply = SentRequest::isDeep;
+    client.insertBatch(0, "5x rye");
+    runSeconds(1);
+    int start = requests.size();
+    setUplinks(site.getCopies(), false);
+    runSeconds(12);
+    cluster
+        .sites
+        .getLast()
+        .nodes()
+        .forEach(node -> node.machine.setMaxWorkerDelay(Duration.ofMillis(700)));
+    long pollCount = cluster.sumCounter("bordermine.polled.itemsets");
+    client.insertBatch(1, "300x oil");
+    AnswerStream deep = sendDeepQuery();
+    cluster.simulation.waitUntil(
+        () -> cluster.sumCounter("bordermine.polled.itemsets") > pollCount,
+        SimulatedCluster.TIMEOUT);
+    dropsReply = _ -> false;
+    setUplinks(List.of(site.primary()), false);
+    cluster.simulation.waitUntil(deep::hasEnded, SimulatedCluster.TIMEOUT);
+
+    Request step =
+        listDeepRequestsFrom(start).stream()
+            .map(SentRequest::request)
+            .filter(
+                sent -> sent.getAdvance().getBaseVersion() != sent.getAdvance().getPlanVersion())
+            .findFirst()
+            .orElseThrow();
+    assertEquals(
+        step.getRanges(0).getFrom().getSequence() + 1, step.getRanges(0).getTo().getSequence());
+  }
+
   @Test
   void longRefreshIsNotRepeatedToTheOtherCopy() {
     startTiers(Shape.createFlat(2));

@@ -455,8 +455,11 @@ public final class SiteAdvancer {
     SiteState from = contribution.getSummedState();
     PlanVersion newest = counts.getPlan().getVersion();
     boolean isRefresh = from.version().equals(newest);
+    // The other copy is at the newest position, and would count the commits since three times.
+    boolean hasCountsInPlace =
+        !copies.replaceRestartedCopy(site) && !copies.lacksPreferredCopy(site);
     VerifiedPosition to =
-        orders.refreshes() && !isRefresh && canStepInPlace(site, from)
+        orders.refreshes() && !isRefresh && hasCountsInPlace && canStepInPlace(site, from)
             ? contribution.position()
             : selectTarget(site, contribution);
     boolean isBulk = isRefresh && isBulkRange(from.position(), to.getPosition());
@@ -471,7 +474,6 @@ public final class SiteAdvancer {
       return false;
     }
     catchUps.recordRequest(site, isLongCatchUp);
-    copies.replaceRestartedCopy(site);
     Call call =
         calls.computeIfAbsent(
             new CallKey(from.version(), isRefresh ? size : RefreshSize.BULK),
