@@ -206,7 +206,7 @@ class BorderPropertyTest {
         if (random.nextInt(3) == 0) {
           newest = coordinator.extendPlan(newest, createDelta(newest)).plan();
         }
-        SitePosition to = log.getHead();
+        SitePosition to = random.nextInt(4) == 0 ? from : log.getHead();
         if (random.nextInt(4) > 0) {
           expectReport(
               coordinator.createAdvance(summed, from, newest, to),

@@ -185,6 +185,22 @@ class RepeatedCountingTest {
   }
 
   @Test
+  void stepBehindTheCountsAndItsRefreshCountEachBatchOnce() {
+    listPlans(List.of(items), List.of(), 10);
+    SitePosition from = log.getHead();
+    IntStream.range(0, 10).forEach(_ -> insertBatch());
+    listPlans(List.of(items), List.of(), 20);
+    long updatedCount = getUpdatedBaskets();
+    Plan grown = trackPair(items, 2);
+    assertEquals(
+        coordinator.computeAdvance(items, from, grown, from),
+        ReferenceReport.decode(
+            coordinator.requestReply(coordinator.createAdvance(items, from, grown, from))));
+    coordinator.assertRefresh(grown, from, log.getHead());
+    assertEquals(10 * BATCH_SIZE, getUpdatedBaskets() - updatedCount);
+  }
+
+  @Test
   void returningCopyKeepsTheVersionThatItCatchesUpFrom() {
     assertAdvance(Plan.EMPTY, ORIGIN, items);
     listPlans(List.of(items), List.of(), 5);

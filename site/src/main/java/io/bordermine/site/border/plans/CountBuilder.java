@@ -68,22 +68,13 @@ record CountBuilder(
 
   /** A new leader, or a request that turns to the standby, may start at a dropped version. */
   private Optional<PlanSlot> findSuccessor(List<PlanSlot> countedSlots) {
-    Plan plan = prepared.plan();
     return countedSlots.stream()
-        .filter(slot ->
-            slot.getPlan().getTierId() == plan.getTierId()
-                && slot.getPlan().getScope().equals(plan.getScope())
-                && slot.getPlan().isBuiltFrom(plan.getVersion()))
+        .filter(slot -> slot.isSuccessorOf(prepared.plan()))
         .min(Comparator.comparingInt(slot -> slot.getPlan().getDeltaCount()));
   }
 
   private CompletableFuture<Optional<LocalCounts>> submitReversal(LocalCounts counts) {
-    return job.submitPass(
-        prepared.plan().size(),
-        () -> {
-          counts.revertTo(prepared);
-          return Optional.of(counts);
-        });
+    return job.submitPass(prepared.plan().size(), () -> Optional.of(counts.revertTo(prepared)));
   }
 
   private Optional<PlanSlot> findPredecessor(List<PlanSlot> countedSlots) {

@@ -248,30 +248,41 @@ public final class LocalCounts {
     return result;
   }
 
-  /**
-   * Makes {@code from} the origin of the changes. Counts that have passed it, like a standby's,
-   * move only a fork back, so that no basket is counted in both directions or enters the bounds
-   * twice.
-   */
+  /** Makes {@code from} the origin of the changes, by the shorter way to {@code to}. */
   private boolean startRecording(
       SitePosition from, SitePosition to, boolean longRunning, ScanContext context) {
-    stopRecording();
     if (countChangedBaskets(position, to) < countChangedBaskets(from, to)) {
-      LocalCounts earlier = fork();
-      try {
-        earlier.changeOrigin = position;
-        if (!earlier.moveTo(from, longRunning, context)) {
-          return false;
-        }
-        changes.add(Report.EMPTY.subtract(earlier.changes.computeSum()));
-      } finally {
+      LocalCounts earlier = forkAt(from, longRunning, context);
+      if (earlier != null) {
         earlier.release();
       }
-    } else if (!moveTo(from, longRunning, context)) {
+      return earlier != null;
+    }
+    stopRecording();
+    if (!moveTo(from, longRunning, context)) {
       return false;
     }
     changeOrigin = from;
     return true;
+  }
+
+  /**
+   * Returns a fork at {@code from}, or null as {@link #refresh} does, and records the changes since
+   * then. Counts that have passed {@code from} thus count no basket in both directions, and add
+   * none to their bounds twice.
+   */
+  @Nullable LocalCounts forkAt(SitePosition from, boolean longRunning, ScanContext context) {
+    stopRecording();
+    LocalCounts earlier = fork();
+    earlier.changeOrigin = position;
+    if (!earlier.moveTo(from, longRunning, context)) {
+      earlier.release();
+      return null;
+    }
+    changes.add(Report.EMPTY.subtract(earlier.changes.computeSum()));
+    changeOrigin = from;
+    earlier.stopRecording();
+    return earlier;
   }
 
   /** Call it before a move that is no refresh. */
@@ -586,11 +597,12 @@ public final class LocalCounts {
   }
 
   /** Changes to a plan that the current one was built from. It needs no scan. */
-  void revertTo(PreparedPlan predecessor) {
+  LocalCounts revertTo(PreparedPlan predecessor) {
     Plan base = predecessor.plan();
     counts.revertSteps(getPlan(), base, prepared.polledJoins().findIndexes(base));
     peakQuota = Math.max(peakQuota, counts.getQuota());
     prepared = predecessor;
+    return this;
   }
 
   private boolean hasMarginFor(Plan successor) {

@@ -93,7 +93,9 @@ public final class PlanOperations {
                 ? registry.fetchPlan(slot)
                 : registry.decodePlan(slot, plan.plan(), task.getDeltasList()))
         .thenCompose(_ -> countBase(base, task.getPrepareOnly(), from, to, job))
-        .thenCompose(_ -> ensureCounted(slot, to, job));
+        .thenCompose(_ ->
+            ensureCounted(
+                slot, base.isCounted() ? SitePosition.max(to, base.getPosition()) : to, job));
   }
 
   /** A preparation tries to count the base too, so that the advance that follows needs no scan. */
@@ -116,37 +118,82 @@ public final class PlanOperations {
       SitePosition to,
       Job job,
       ReportPermit permit) {
-    long comparisonSize = estimateComparisonSize(base.getPlan(), slot.getPlan(), from, to);
+    boolean needsBase = !task.getPrepareOnly() && !isEmpty(base);
+    // One move to `from` then serves both versions.
+    boolean revertsStep =
+        needsBase
+            && from.equals(to)
+            && slot.isSuccessorOf(base.getPlan())
+            && !(base.isCounted() && base.getPosition().equals(from));
+    PreparedPlan basePlan = Objects.requireNonNull(base.findPlan());
+    Comparison comparison =
+        new Comparison(
+            task,
+            basePlan.plan(),
+            estimateComparisonSize(base.getPlan(), slot.getPlan(), from, to),
+            job,
+            permit);
     CompletableFuture<Optional<LocalCounts>> baseCounts =
-        task.getPrepareOnly() || isEmpty(base)
-            ? completedFuture(Optional.empty())
-            : base.forkCounts(job)
+        needsBase && !revertsStep
+            ? base.forkCounts(job)
                 .thenCompose(fork -> moveCounts(fork, from, job))
-                .thenApply(Optional::of);
+                .thenApply(Optional::of)
+            : completedFuture(Optional.empty());
     return baseCounts.thenComposeAsync(
         earlier ->
-            slot.useCounts(
+            useCountsAt(
+                slot,
+                to,
                 job,
                 counts ->
-                    moveCounts(counts, to, job)
-                        .thenCompose(_ ->
-                            permit.acquire(
-                                task.getPrepareOnly()
-                                    ? 0
-                                    : comparisonSize + countAddedCandidates(counts, earlier)))
-                        .thenCompose(_ ->
-                            job.submitPass(
-                                comparisonSize,
-                                () -> {
-                                  counts.checkExcessCount(base.getPlan(), task);
-                                  Report report =
-                                      task.getPrepareOnly()
-                                          ? Report.EMPTY
-                                          : counts.reportAdvance(earlier.orElse(null));
-                                  earlier.ifPresent(LocalCounts::release);
-                                  return new Advance(report, counts);
-                                }))),
+                    revertsStep
+                        ? job.submitPass(comparison.size, () -> counts.fork().revertTo(basePlan))
+                            .thenCompose(fork -> moveCounts(fork, from, job))
+                            .thenCompose(fork -> comparison.compare(counts, Optional.of(fork)))
+                        : comparison.compare(counts, earlier)),
         copy.getLoop());
+  }
+
+  /**
+   * Gives {@code operation} the counts of {@code slot} at {@code position}. Counts that have passed
+   * it stay where they are, because the next refresh leads there again.
+   */
+  private <T> CompletableFuture<T> useCountsAt(
+      PlanSlot slot,
+      SitePosition position,
+      Job job,
+      Function<LocalCounts, CompletableFuture<T>> operation) {
+    return slot.useCounts(
+        job,
+        counts ->
+            counts.getPosition().sequence() <= position.sequence()
+                ? moveCounts(counts, position, job).thenCompose(operation)
+                : runMove(
+                        counts.measureMove(position),
+                        job,
+                        (longRunning, context) -> counts.forkAt(position, longRunning, context))
+                    .thenCompose(
+                        fork -> operation.apply(fork).whenComplete((_, _) -> fork.release())));
+  }
+
+  /** The last pass of an advance from {@code base}, over about {@code size} itemsets. */
+  private record Comparison(AdvanceTask task, Plan base, long size, Job job, ReportPermit permit) {
+    CompletableFuture<Advance> compare(LocalCounts counts, Optional<LocalCounts> earlier) {
+      return permit
+          .acquire(task.getPrepareOnly() ? 0 : size + countAddedCandidates(counts, earlier))
+          .thenCompose(_ ->
+              job.submitPass(
+                  size,
+                  () -> {
+                    counts.checkExcessCount(base, task);
+                    Report report =
+                        task.getPrepareOnly()
+                            ? Report.EMPTY
+                            : counts.reportAdvance(earlier.orElse(null));
+                    earlier.ifPresent(LocalCounts::release);
+                    return new Advance(report, counts);
+                  }));
+    }
   }
 
   private static long countAddedCandidates(LocalCounts counts, Optional<LocalCounts> base) {

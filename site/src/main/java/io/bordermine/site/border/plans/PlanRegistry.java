@@ -201,7 +201,7 @@ public final class PlanRegistry {
       return List.of();
     }
     List<PlanSlot> closerSources =
-        listCountedSlots().stream().filter(slot -> isSuccessor(slot, source)).toList();
+        listCountedSlots().stream().filter(slot -> isBuiltFrom(slot, source)).toList();
     // A plan that this copy refuses never becomes known.
     boolean mayPrecedeUnknownPlan =
         source.usage.wasListedWithin(copy.getTuning().gracePeriod())
@@ -212,12 +212,12 @@ public final class PlanRegistry {
         .filter(slot ->
             slot.findPlan() == null
                 ? mayPrecedeUnknownPlan
-                : isSuccessor(slot, source)
-                    && closerSources.stream().noneMatch(closer -> isSuccessor(slot, closer)))
+                : isBuiltFrom(slot, source)
+                    && closerSources.stream().noneMatch(closer -> isBuiltFrom(slot, closer)))
         .toList();
   }
 
-  private static boolean isSuccessor(PlanSlot slot, PlanSlot predecessor) {
+  private static boolean isBuiltFrom(PlanSlot slot, PlanSlot predecessor) {
     return slot.version != predecessor.version && slot.getPlan().isBuiltFrom(predecessor.version);
   }
 

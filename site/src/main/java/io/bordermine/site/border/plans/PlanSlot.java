@@ -73,6 +73,13 @@ public final class PlanSlot {
     return reference.getPlan().resultNow().plan();
   }
 
+  /** Returns whether this slot's plan is {@code plan} or a later version of its tier. */
+  boolean isSuccessorOf(Plan plan) {
+    return getPlan().getTierId() == plan.getTierId()
+        && getPlan().getScope().equals(plan.getScope())
+        && getPlan().isBuiltFrom(plan.getVersion());
+  }
+
   boolean isCounting() {
     return state instanceof Counting;
   }

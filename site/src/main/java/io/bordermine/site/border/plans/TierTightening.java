@@ -74,8 +74,7 @@ final class TierTightening {
   private boolean canServe(Plan tightened, PlanSlot slot) {
     return (slot.isCounted() || slot.isCounting())
         && (hadLooseBounds || slot.equals(source))
-        && slot.getPlan().getTierId() == tightened.getTierId()
-        && slot.getPlan().isBuiltFrom(tightened.getVersion())
+        && slot.isSuccessorOf(tightened)
         && !registry.isSuperseded(slot);
   }
 
