@@ -70,7 +70,10 @@ public final class Job {
    */
   public <T> CompletableFuture<T> submitScan(long itemsetCount, Function<ScanContext, T> body) {
     return submitTask(
-        Kind.SCAN, Math.max(itemsetCount, shared.tuning.smallPlanItemsets()), itemsetCount, body);
+        Kind.SCAN,
+        (double) Math.max(itemsetCount, shared.tuning.smallPlanItemsets()),
+        itemsetCount,
+        body);
   }
 
   /** Queues {@code move} together with work on {@code storedCount} stored counts. */

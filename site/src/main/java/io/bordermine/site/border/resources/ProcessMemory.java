@@ -111,7 +111,10 @@ public final class ProcessMemory {
 
     private boolean overtakes(ReportPermit other) {
       return ScanTask.overtakes(
-          job.getWorkClass(), byteCount, other.job.getWorkClass(), other.byteCount);
+          job.getWorkClass(),
+          (double) byteCount,
+          other.job.getWorkClass(),
+          (double) other.byteCount);
     }
   }
 
