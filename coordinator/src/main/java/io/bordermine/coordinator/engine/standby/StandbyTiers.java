@@ -91,8 +91,7 @@ public final class StandbyTiers implements LogReplicator.Listener {
     private final Map<Long, StandbyTier> tiers = new LinkedHashMap<>();
     private @Nullable CompletableFuture<List<StandbyTier>> result;
     private long nextOffset;
-    private long startNanos;
-    private long entryCount;
+    private boolean scanned;
 
     /** The tiers have all entries before it, and have started on their sums. */
     private long readOffset;
@@ -116,7 +115,10 @@ public final class StandbyTiers implements LogReplicator.Listener {
       hasUnreadRecords = reading;
       if (!reading) {
         reading = true;
-        startNanos = entryCount == 0 ? runtime.loop().nanoTime() : startNanos;
+        if (!scanned) {
+          scanLog();
+          return;
+        }
         long endOffset = replicator.getLog().getWrittenEnd();
         var _ =
             replicator
@@ -128,21 +130,47 @@ public final class StandbyTiers implements LogReplicator.Listener {
       }
     }
 
+    private void scanLog() {
+      scanned = true;
+      long startNanos = runtime.loop().nanoTime();
+      NeededEntries needed = new NeededEntries();
+      var _ =
+          replicator
+              .getLog()
+              .scanBackward(needed::prependSegment)
+              .thenRun(() -> runtime.loop().execute(() -> applyInitialEntries(needed, startNanos)));
+    }
+
+    /** Continues with the entries that have been written since the scan. */
+    private void applyInitialEntries(NeededEntries needed, long startNanos) {
+      if (closed) {
+        return;
+      }
+      List<LogEntry> entries = needed.takeEntries(MAX_ENTRIES_PER_READ);
+      entries.forEach(this::applyEntry);
+      if (entries.size() == MAX_ENTRIES_PER_READ) {
+        runtime.loop().execute(() -> applyInitialEntries(needed, startNanos));
+        return;
+      }
+      if (!tiers.isEmpty()) {
+        LOGGER.info(
+            "Read {} headers of the reply log in {} ms",
+            needed.getScannedCount(),
+            (runtime.loop().nanoTime() - startNanos) / 1_000_000);
+      }
+      reading = false;
+      readEntries();
+    }
+
     private void applyEntries(List<LogEntry> entries, long endOffset) {
       reading = false;
       if (closed) {
         return;
       }
       entries.forEach(this::applyEntry);
-      entryCount += entries.size();
+
       boolean isAtEnd = entries.size() < MAX_ENTRIES_PER_READ;
       if (isAtEnd) {
-        if (readOffset == 0 && !tiers.isEmpty()) {
-          LOGGER.info(
-              "Read {} headers of the reply log in {} ms",
-              entryCount,
-              (runtime.loop().nanoTime() - startNanos) / 1_000_000);
-        }
         // Until here, a later checkpoint could have made the work needless.
         readOffset = endOffset;
         if (!tiers.isEmpty() && !budget.hasReplayStarted()) {

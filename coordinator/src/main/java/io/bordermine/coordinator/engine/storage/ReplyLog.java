@@ -12,6 +12,7 @@ import io.bordermine.coordinator.routing.ReplySum;
 import io.bordermine.coordinator.state.io.SerialQueue;
 import io.bordermine.coordinator.state.io.Tasks;
 import io.bordermine.protocol.wire.LogRecord;
+import io.bordermine.protocol.wire.LogSegment;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.Counter;
@@ -29,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -323,6 +325,38 @@ public final class ReplyLog {
   /** Returns the headers from {@code offset} on, at most {@code maxCount}. */
   public CompletableFuture<List<LogEntry>> readEntries(long offset, int maxCount) {
     return submitRead(0, () -> files.readEntries(offset, maxCount));
+  }
+
+  /**
+   * Passes the headers of each segment to {@code receiver}, the last segment first. It reads a few
+   * at once, and calls {@code receiver} on any thread. A read error skips the rest of its segment.
+   */
+  public CompletableFuture<Void> scanBackward(Consumer<List<LogEntry>> receiver) {
+    List<LogSegment> segments = files.getSegments().list().reversed();
+    List<CompletableFuture<Void>> deliveries = new ArrayList<>();
+    CompletableFuture<Void> start = CompletableFuture.completedFuture(null);
+    for (int index = 0; index < segments.size(); index++) {
+      LogSegment segment = segments.get(index);
+      CompletableFuture<Void> turn =
+          index < READER_COUNT ? start : deliveries.get(index - READER_COUNT);
+      deliveries.add(
+          turn.thenCompose(_ -> readSegment(segment))
+              .thenAcceptBoth(
+                  index == 0 ? start : deliveries.getLast(),
+                  (entries, _) -> receiver.accept(entries)));
+    }
+    return deliveries.isEmpty() ? start : deliveries.getLast();
+  }
+
+  private CompletableFuture<List<LogEntry>> readSegment(LogSegment segment) {
+    List<LogEntry> entries = new ArrayList<>();
+    return submitRead(
+            0,
+            () -> {
+              files.readSegment(segment, segment.getStart(), Integer.MAX_VALUE, entries);
+              return entries;
+            })
+        .exceptionally(_ -> entries);
   }
 
   /** Parses a payload on {@code executor}. Fails if no responsive coordinator has it intact. */

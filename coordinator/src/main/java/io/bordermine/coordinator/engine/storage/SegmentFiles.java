@@ -394,16 +394,32 @@ final class SegmentFiles {
     long offset = fromOffset;
     while (entries.size() < maxCount && offset < current.getEnd()) {
       LogSegment segment = current.findNext(offset).orElseThrow();
-      Optional<LogEntry> entry = readEntry(segment, Math.max(offset, segment.getStart()));
-      entry.ifPresent(entries::add);
-      offset = entry.map(found -> found.chunk().getEnd()).orElse(segment.getEnd());
+      readSegment(segment, Math.max(offset, segment.getStart()), maxCount, entries);
+      offset = segment.getEnd();
     }
     return entries;
   }
 
+  /**
+   * Adds the headers from {@code fromOffset} on to {@code entries}, until it has {@code maxCount}.
+   */
+  void readSegment(LogSegment segment, long fromOffset, int maxCount, List<LogEntry> entries)
+      throws IOException {
+    Disk.File file = new ReadAheadFile(getFile(segment, MAIN), getSize(segment, MAIN));
+    for (long offset = fromOffset; entries.size() < maxCount && offset < segment.getEnd(); ) {
+      Optional<LogEntry> entry = readEntry(file, segment, offset);
+      entry.ifPresent(entries::add);
+      offset = entry.map(found -> found.chunk().getEnd()).orElse(segment.getEnd());
+    }
+  }
+
   private Optional<LogEntry> readEntry(LogSegment segment, long offset) throws IOException {
-    byte[] first =
-        Frames.readFrame(getFile(segment, MAIN), offset - segment.getStart()).orElse(null);
+    return readEntry(getFile(segment, MAIN), segment, offset);
+  }
+
+  private static Optional<LogEntry> readEntry(Disk.File file, LogSegment segment, long offset)
+      throws IOException {
+    byte[] first = Frames.readFrame(file, offset - segment.getStart()).orElse(null);
     if (first == null) {
       return Optional.empty();
     }
