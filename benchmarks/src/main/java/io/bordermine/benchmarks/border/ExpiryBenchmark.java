@@ -1,13 +1,12 @@
 package io.bordermine.benchmarks.border;
 
+import static io.bordermine.benchmarks.border.SiteWorkload.TIER_COUNT;
 import static io.bordermine.workload.generator.Chain.DAY_INTERVALS;
 import static io.bordermine.workload.generator.Chain.WINDOW_INTERVALS;
 
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.workload.generator.BatchKey;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import picocli.CommandLine;
@@ -21,7 +20,6 @@ import picocli.CommandLine.Option;
  */
 @Command(name = "ExpiryBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class ExpiryBenchmark implements Callable<Integer> {
-  private static final int TIER_COUNT = 3;
   private static final int INTERVALS_PER_REFRESH = 24;
 
   @Mixin SiteWorkload workload = new SiteWorkload();
@@ -50,11 +48,8 @@ public final class ExpiryBenchmark implements Callable<Integer> {
     GeneratedLog log = workload.createLog();
     SiteDriver site = new SiteDriver(log, budgetMib << 20);
     site.runMaintenance();
-    try (InputStream tasks = Files.newInputStream(workload.getTierFile())) {
-      for (int tier = 0; tier < TIER_COUNT; tier++) {
-        double millis = site.advancePlan(AdvanceTask.parseDelimitedFrom(tasks), true).millis();
-        System.out.printf("build: %.0f ms%n", millis);
-      }
+    for (AdvanceTask task : workload.readTierTasks(TIER_COUNT)) {
+      System.out.printf("build: %.0f ms%n", site.advancePlan(task, true).millis());
     }
     slideWindow("before", daysBefore, site, log);
     expireDays(expiredDays, log);

@@ -12,6 +12,7 @@ import io.bordermine.protocol.wire.ActivePlans;
 import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.ForecastTask;
+import io.bordermine.protocol.wire.PlanChain;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.UpstreamMessage;
@@ -103,6 +104,7 @@ final class SiteDriver implements Connection.Handler {
                     .addAllDeltas(Objects.requireNonNull(chains.get(version)))
                     .setPrepareOnly(true)),
         SitePosition.ORIGIN,
+        log.getHead(),
         0);
   }
 
@@ -127,20 +129,30 @@ final class SiteDriver implements Connection.Handler {
   }
 
   TimedReply advancePlan(AdvanceTask task, boolean keepsBase) {
+    return advancePlan(task, keepsBase, log.getHead());
+  }
+
+  TimedReply advancePlan(AdvanceTask task, boolean keepsBase, SitePosition to) {
     SitePosition from = positions.getOrDefault(task.getBaseVersion(), SitePosition.ORIGIN);
-    List<ByteString> chain = new ArrayList<>(chains.getOrDefault(task.getBaseVersion(), List.of()));
-    chain.addAll(task.getDeltasList());
-    chains.put(task.getPlanVersion(), chain);
+    recordChain(task);
     if (!keepsBase) {
       positions.remove(task.getBaseVersion());
     }
-    positions.put(task.getPlanVersion(), log.getHead());
-    return timeRequest(Request.newBuilder().setAdvance(task), from, 0);
+    positions.put(task.getPlanVersion(), to);
+    return timeRequest(Request.newBuilder().setAdvance(task), from, to, 0);
+  }
+
+  /** Lets the site fetch the plan that {@code task} leads to. */
+  void recordChain(AdvanceTask task) {
+    List<ByteString> chain = new ArrayList<>(chains.getOrDefault(task.getBaseVersion(), List.of()));
+    chain.addAll(task.getDeltasList());
+    chains.put(task.getPlanVersion(), chain);
   }
 
   TimedReply requestForecast(long version) {
     return timeRequest(
         Request.newBuilder().setForecast(ForecastTask.newBuilder().setPlanVersion(version)),
+        log.getHead(),
         log.getHead(),
         0);
   }
@@ -154,17 +166,29 @@ final class SiteDriver implements Connection.Handler {
         Request.newBuilder()
             .setAdvance(AdvanceTask.newBuilder().setBaseVersion(version).setPlanVersion(version)),
         Objects.requireNonNull(positions.put(version, log.getHead())),
+        log.getHead(),
         forecastId);
   }
 
   /** Lets the site do its background work, and returns the milliseconds that it took. */
   double runMaintenance() {
+    return runMaintenance(listVersions(), List.of());
+  }
+
+  double runMaintenance(List<Long> activeVersions, List<Long> pendingVersions) {
     long startNanos = readCpuNanos();
     sendMessage(
         DownstreamMessage.newBuilder()
-            .setActivePlans(ActivePlans.newBuilder().addAllVersions(positions.keySet())));
+            .setActivePlans(
+                ActivePlans.newBuilder()
+                    .addAllVersions(activeVersions)
+                    .addAllPendingVersions(pendingVersions)));
     simulation.runFor(IDLE_TIME);
     return (readCpuNanos() - startNanos) / 1e6;
+  }
+
+  void runFor(Duration duration) {
+    simulation.runFor(duration);
   }
 
   /** Describes the memory in use, and the scans so far in units of the current window. */
@@ -183,14 +207,15 @@ final class SiteDriver implements Connection.Handler {
                 .collect(Collectors.joining(", ")));
   }
 
-  private TimedReply timeRequest(Request.Builder request, SitePosition from, long forecastId) {
+  private TimedReply timeRequest(
+      Request.Builder request, SitePosition from, SitePosition to, long forecastId) {
     request
         .setId(++lastRequestId)
         .addRangesBuilder()
         .setSite(SITE)
         .setFrom(Positions.encode(from))
         .setForecastId(forecastId)
-        .setTo(Positions.encode(log.getHead()));
+        .setTo(Positions.encode(to));
 
     reply = new CompletableFuture<>();
     long startNanos = readCpuNanos();
@@ -214,6 +239,14 @@ final class SiteDriver implements Connection.Handler {
         reply.complete(message.getReply());
       } else if (message.hasRefusal()) {
         reply.completeExceptionally(new IllegalStateException(message.toString()));
+      } else if (message.hasMissingPlanVersion()) {
+        long version = message.getMissingPlanVersion();
+        sendMessage(
+            DownstreamMessage.newBuilder()
+                .setPlanChain(
+                    PlanChain.newBuilder()
+                        .setVersion(version)
+                        .addAllDeltas(chains.getOrDefault(version, List.of()))));
       }
     } catch (InvalidProtocolBufferException e) {
       reply.completeExceptionally(e);

@@ -7,11 +7,13 @@ import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.ItemExcessCodec;
 import io.bordermine.protocol.PlanCodec;
 import io.bordermine.protocol.VectorCodec;
+import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.PlanChain;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.workload.generator.BatchKey;
 import io.bordermine.workload.generator.Chain;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,8 @@ import picocli.CommandLine.Option;
 
 /** The options that select a site and a plan. */
 final class SiteWorkload {
+  static final int TIER_COUNT = 3;
+
   private static final int CHAIN_SITES = 600;
   private static final long CHAIN_BASKETS = 4_500_000_000L;
   private static final double ALPHA = 0.75;
@@ -41,6 +45,17 @@ final class SiteWorkload {
 
   Path getTierFile() {
     return planDirectory.resolve("tiers-%d.bin".formatted(seed));
+  }
+
+  /** Returns the first tasks of the tier file: one that builds each tier, then a step of each. */
+  List<AdvanceTask> readTierTasks(int taskCount) throws IOException {
+    List<AdvanceTask> tasks = new ArrayList<>();
+    try (InputStream input = Files.newInputStream(getTierFile())) {
+      while (tasks.size() < taskCount) {
+        tasks.add(AdvanceTask.parseDelimitedFrom(input));
+      }
+    }
+    return tasks;
   }
 
   /** Returns a log with a full window of 10-minute batches. */
