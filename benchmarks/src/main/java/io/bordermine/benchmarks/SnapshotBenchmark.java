@@ -140,14 +140,9 @@ public final class SnapshotBenchmark {
                 SUPPORT,
                 CutChanges.NONE,
                 ItemTrend.UNKNOWN.addSample(sums, snapshot, 0)));
-    // Each query has its own uncounted changes during an expiry, so none shares its intervals.
-    printTime(
-        "answer in an expiry",
-        () -> {
-          long expiredCount = BASKET_COUNT / 200 + random.nextInt(1000);
-          return Approximation.createConverged(
-              snapshot, new CutChanges(0, expiredCount, -expiredCount), 2 * FLOOR_COUNT, 1);
-        });
+    printTime("answer in an expiry", () -> createAnswerInExpiry(snapshot, 200));
+    Approximation first = createAnswerInExpiry(snapshot, 7);
+    printTime("later answer at its cut", () -> createAnswerInExpiry(snapshot, 8).intersect(first));
     double lowerSupport = 0.99 * Floor.below(SUPPORT);
     var goal =
         new StepPlanner.Goal(
@@ -170,6 +165,13 @@ public final class SnapshotBenchmark {
     printTime(
         "planning",
         () -> new StepPlanner(sums, snapshot, goal, settings).planStep(ItemTrend.UNKNOWN));
+  }
+
+  /** Each query has its own uncounted changes during an expiry, so none shares its intervals. */
+  private Approximation createAnswerInExpiry(TierSnapshot snapshot, int divisor) {
+    long expiredCount = BASKET_COUNT / divisor + random.nextInt(1000);
+    return Approximation.createConverged(
+        snapshot, new CutChanges(0, expiredCount, -expiredCount), 5 * FLOOR_COUNT / 4, 5);
   }
 
   private static void printTime(String name, Supplier<Object> task) {

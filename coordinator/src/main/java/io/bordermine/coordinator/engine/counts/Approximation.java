@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** The content of an approximate answer: intervals at a cut, and the itemsets that it lists. */
 public final class Approximation {
   /**
-   * Below this change of the basket count, estimates are not scaled, so that answers share rows.
+   * Below this change of the basket count, estimates are not scaled, so that answers share rows. It
+   * exceeds a day of a 90-day window: a deep tier's scaled copy costs over ten times its snapshot.
    */
-  private static final double MIN_SCALED_CHANGE = 0.002;
+  private static final double MIN_SCALED_CHANGE = 0.02;
 
   private final SearchSpace space;
   private final Plan plan;
