@@ -85,6 +85,14 @@ def test_run_query_continues_after_the_converged_answer_of_a_late_site(
     assert (answer.lagging_sites, answer.unreachable_sites) == (["north"], [])
 
 
+def test_run_query_warns_of_a_lagging_site(
+    server: ScriptedServer, caplog: pytest.LogCaptureFixture
+) -> None:
+    server.replies = [[EXACT | {"laggingSites": ["north"]}]]
+    server.client.run_query(min_count=2)
+    assert caplog.messages == ["the answer may lack writes of: north"]
+
+
 def test_run_query_reports_progress_and_stages(server: ScriptedServer) -> None:
     progress = {"stage": "counting", "completedSiteCount": 412, "siteCount": 600}
     stages = {"stageMillis": {"counting": 700}}

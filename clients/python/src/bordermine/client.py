@@ -147,6 +147,8 @@ class Client(LoadingClient, DocumentClient):
         for answer in self.iter_answers(**options):
             if answer.is_converged and not options.get("stop_when_converged"):
                 logged_wait = _log_wait(answer.unreachable_sites, answer.lagging_sites, logged_wait)
+        if answer.is_exact and answer.lagging_sites:
+            _logger.warning("the answer may lack writes of: %s", ", ".join(answer.lagging_sites))
         return answer
 
     def iter_answers(self, **options: Unpack[QueryOptions]) -> Generator[Answer, None, None]:
