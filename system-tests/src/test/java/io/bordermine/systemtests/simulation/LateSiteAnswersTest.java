@@ -10,6 +10,7 @@ import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
 import io.bordermine.protocol.wire.Reply;
+import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import java.time.Duration;
 import java.util.List;
@@ -90,6 +91,20 @@ class LateSiteAnswersTest extends SimulatedClusterTest {
   }
 
   @Test
+  void convergedAnswerIsRenewedOnceOnlyAnUnreachableSiteIsMissing() {
+    settleStepWithoutFirstSite();
+    cluster.sites.getLast().nodes().forEach(node -> node.machine.crash());
+    AnswerStream query = sendQuery(AllowLag.SLOW, false);
+    runSeconds(3);
+    healSites();
+    runSeconds(30);
+
+    assertEquals(
+        List.of(List.of("site-000", "site-004"), List.of("site-004")),
+        query.answers.stream().filter(Answer::converged).map(Answer::laggingSites).toList());
+  }
+
+  @Test
   void queryWithoutLagWaitsForALateSiteEvenIfItStopsWhenConverged() {
     settleStepWithoutFirstSite();
 
@@ -135,6 +150,29 @@ class LateSiteAnswersTest extends SimulatedClusterTest {
 
     assertWait(1500, 1830, query::hasEnded);
     assertEquals(FIRST_SITE, query.getExactAnswer().laggingSites());
+  }
+
+  /** The leader's own delay must not keep the bounds of its last snapshot from the query. */
+  @Test
+  void replyInTheBacklogOfTheLeaderMakesItsSiteLate() {
+    SimulatedNode leader = cluster.getLeader().machine;
+    leader.setParallelism(8);
+    leader.crash();
+    cluster.startIfStopped(leader);
+    cluster.waitUntilHealthy();
+    client.queryCounts("10%");
+    runSeconds(10);
+    leader.setMaxWorkerDelay(Duration.ofMinutes(1));
+    client.insertBatch(0, "tea jam");
+    runSeconds(1);
+    leader.setMaxWorkerDelay(Duration.ofMillis(10));
+
+    AnswerStream query = sendQuery(AllowLag.SLOW, false);
+
+    assertWait(1800, 1900, () -> query.answers.stream().anyMatch(Answer::converged));
+    assertConvergedWithout(FIRST_SITE, query);
+    cluster.simulation.waitUntil(query::hasEnded, SimulatedCluster.TIMEOUT);
+    assertEquals(5001, query.getCounts().get("tea"));
   }
 
   @Test

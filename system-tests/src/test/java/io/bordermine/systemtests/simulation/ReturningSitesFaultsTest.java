@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Sites return from an outage and stay late, beside absent sites, expiries and failovers. */
 class ReturningSitesFaultsTest {
-  private static final Duration MAX_ANSWER_TIME = Duration.ofSeconds(30);
+  private static final Duration MAX_ANSWER_TIME = Duration.ofSeconds(60);
 
   @Test
   void everyQueryConvergesAndEveryPromiseHolds() {
@@ -36,6 +36,11 @@ class ReturningSitesFaultsTest {
     var client = new RecordingClient(cluster);
     var faults = new FaultInjector(cluster);
     var workload = new RandomWorkload(cluster, client, seed % 2 == 1);
+    // From a coordinator's next start on, a delayed task does not block its other workers.
+    cluster.coordinators.forEach(coordinator -> coordinator.machine.setParallelism(4));
+    faults.changeLeader();
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    cluster.waitUntilRecovered();
     workload.loadWindows(cluster.sites);
     // A step waits for the sites with half of the baskets, so these two are never late.
     client.insertBatch(0, "1500x tea");
@@ -56,6 +61,13 @@ class ReturningSitesFaultsTest {
         faults.changeLeader();
       }
       sendRequests(cluster, workload, random);
+      if (random.nextBoolean()) {
+        // The queries' snapshots then wait for these replies.
+        cluster.getLeader().machine.setMaxWorkerDelay(Duration.ofSeconds(20));
+        client.insertBatch(random.nextInt(2), "tea jam");
+        cluster.simulation.runFor(Duration.ofMillis(200));
+        cluster.getLeader().machine.setMaxWorkerDelay(Duration.ofMillis(10));
+      }
       for (int query = 0; query < 3; query++) {
         Threshold threshold = Threshold.parseSupport(random.nextInt(1, 6) + "%");
         AnswerStream stream =

@@ -5,6 +5,7 @@ import io.bordermine.coordinator.engine.counts.SiteState;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.core.Cut;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,19 @@ public final class QueuedSnapshot {
 
   public long getRevision() {
     return revision;
+  }
+
+  /** Returns the sites that it has only at a position before {@code probeRound}, or as bounds. */
+  public List<Site> listOutdatedSites(long probeRound) {
+    Iterator<Contribution> earlierContributions = contributions.iterator();
+    List<Site> outdated = new ArrayList<>();
+    for (Site site : counts.getContributions().keySet()) {
+      Contribution earlier = earlierContributions.next();
+      if (!earlier.position().isFresh(probeRound) || earlier.lacks(settled)) {
+        outdated.add(site);
+      }
+    }
+    return outdated;
   }
 
   /**

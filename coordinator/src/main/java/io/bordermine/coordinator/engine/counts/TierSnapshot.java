@@ -154,7 +154,7 @@ public final class TierSnapshot {
   }
 
   /** Returns the part of both bounds that ends by itself, once the deferred excesses are added. */
-  long getDeferredIncrease() {
+  public long getDeferredIncrease() {
     return deferredIncrease;
   }
 

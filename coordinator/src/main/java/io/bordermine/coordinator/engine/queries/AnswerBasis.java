@@ -152,10 +152,23 @@ record AnswerBasis(
   }
 
   boolean needsGrowth() {
+    return needsGrowth(0);
+  }
+
+  private boolean needsGrowth(long ignoredCount) {
     TierLayout layout = snapshot.getLayout();
     long countedBaskets =
         absentChanges.adjustBasketCount(layout.basketCount(), layout.space().scope());
-    return snapshot.needsGrowth(threshold.getMinCount(countedBaskets), absentChanges);
+    return snapshot.needsGrowth(
+        threshold.getMinCount(countedBaskets) + ignoredCount, absentChanges);
+  }
+
+  /**
+   * Returns whether only the sites of {@code lag} have more to count. Beside late sites, the answer
+   * does not wait for the deferred excesses either, which only raise its unlisted bound.
+   */
+  boolean hasConverged(Lag lag) {
+    return !needsGrowth(lag.hasLateSites() ? snapshot.getDeferredIncrease() : 0);
   }
 
   /** Returns the lowest count at this cut that is certainly frequent after {@code changes}. */

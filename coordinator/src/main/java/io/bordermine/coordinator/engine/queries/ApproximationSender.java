@@ -55,6 +55,7 @@ final class ApproximationSender {
   private final boolean isTopKStep;
   private final boolean needsConvergedAnswer;
   private boolean approximating;
+  private int convergingCount;
   private boolean hasConverged;
   private long nextCheckNanos;
   private @Nullable Source lastSource;
@@ -209,8 +210,15 @@ final class ApproximationSender {
     }
   }
 
-  void sendConverged(Tier tier, AnswerBasis basis, Lag lag, Runnable onEnd) {
-    sendApproximation(basis, tier.getSupport(), lag, new float[0], Kind.CONVERGED, onEnd);
+  void sendConverged(Tier tier, AnswerBasis basis, Lag lag) {
+    convergingCount++;
+    sendApproximation(
+        basis, tier.getSupport(), lag, new float[0], Kind.CONVERGED, () -> convergingCount--);
+  }
+
+  /** Returns whether a converged answer is being computed or published. */
+  boolean isConverging() {
+    return convergingCount > 0;
   }
 
   /** Sends an approximate answer if the best tier or the unreachable sites have changed. */

@@ -1,5 +1,8 @@
 package io.bordermine.coordinator.engine.queries;
 
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.coordinator.engine.sites.SiteDirectory;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -12,6 +15,16 @@ import java.util.Set;
  */
 record Lag(
     List<String> sites, List<String> unreachableSites, boolean permitsExact, boolean isMajority) {
+  /** Takes the reachability of the {@code sites} as it is now. */
+  static Lag ofSites(List<Site> sites, boolean permitsExact, boolean isMajority) {
+    List<Site> sorted = sites.stream().sorted(Comparator.comparing(Site::getName)).toList();
+    return new Lag(
+        SiteDirectory.listNames(sorted, _ -> true),
+        SiteDirectory.listNames(sorted, Site::isUnreachable),
+        permitsExact,
+        isMajority);
+  }
+
   /** Returns the lag of an answer that promises no freshness. */
   static Lag ofInterimAnswer(List<String> unreachableSites) {
     return new Lag(List.of(), unreachableSites, false, false);

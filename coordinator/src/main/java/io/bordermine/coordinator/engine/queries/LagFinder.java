@@ -122,18 +122,13 @@ final class LagFinder {
             && (unreachableSites.isEmpty() || allowLag == QueryEngine.AllowLag.UNREACHABLE)
             && lateSites.stream().allMatch(site -> isSlow(site, tier));
     return Optional.of(
-        new Lag(
-            listSortedNames(Stream.concat(lateSites.stream(), unreachableSites.stream())),
-            listSortedNames(unreachableSites.stream()),
+        Lag.ofSites(
+            Stream.concat(lateSites.stream(), unreachableSites.stream()).toList(),
             permitsExact,
             areMostLate
                 && 2 * SiteDirectory.countVerifiedBaskets(lateSites)
                     >= SiteDirectory.countVerifiedBaskets(query.sites)
                         - SiteDirectory.countVerifiedBaskets(unreachableSites)));
-  }
-
-  private static List<String> listSortedNames(Stream<Site> sites) {
-    return sites.map(Site::getName).sorted().toList();
   }
 
   private Deque<Site> getOutdatedSites(Tier tier) {

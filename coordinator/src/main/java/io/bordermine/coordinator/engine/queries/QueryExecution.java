@@ -54,6 +54,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private final LagFinder fallbackLagFinder;
   private final QueryDemand demand;
   private final EarlySnapshot earlySnapshot;
+  private final BacklogFallback backlogFallback = new BacklogFallback(this);
   private final ApproximationSender approximations;
   private final WaitTrace trace = new WaitTrace(this);
   private State state = State.WAITING;
@@ -70,7 +71,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     WAITING,
     /** A snapshot is being read, to see whether it gives an exact or a converged answer. */
     EVALUATING,
-    /** That answer is being listed, and its cut published. */
+    /** The exact answer is being listed, and its cut published. */
     SENDING
   }
 
@@ -140,7 +141,11 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   }
 
   final boolean isWaiting() {
-    return state == State.WAITING;
+    return state == State.WAITING && !approximations.isConverging();
+  }
+
+  final boolean isEvaluating() {
+    return state == State.EVALUATING;
   }
 
   /** Returns whether no answer is in progress, which a newer cut would make too old. */
@@ -229,6 +234,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     }
     if (isPastSlowSiteDelay() && query.allowLag() != QueryEngine.AllowLag.NONE) {
       awaitLaggingAnswer(serving);
+      backlogFallback.convergeIfDue();
     }
     demand.updateFromTiers();
     if (isWaiting() && !query.exactOnly()) {
@@ -314,12 +320,17 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     }
   }
 
-  /** After the first converged answer, only a change of the unreachable sites brings another. */
+  /**
+   * Another converged answer follows only while a site is unreachable: if those sites have changed,
+   * or the late ones have all arrived.
+   */
   private boolean isConvergedAnswerDue(Lag lag) {
-    return convergedLag != null
-        ? !lag.unreachableSites().isEmpty()
-            && !lag.unreachableSites().equals(convergedLag.unreachableSites())
-        : !lag.sites().isEmpty();
+    if (convergedLag == null) {
+      return !lag.sites().isEmpty();
+    }
+    return !lag.unreachableSites().isEmpty()
+        && (!lag.unreachableSites().equals(convergedLag.unreachableSites())
+            || (convergedLag.hasLateSites() && !lag.hasLateSites()));
   }
 
   /** It takes no snapshot to see that another answer has passed the tier at a lagging site. */
@@ -374,6 +385,9 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     TierCounts counts = tier.getCounts();
     PlanVersion settled = counts.getSettled();
     state = State.EVALUATING;
+    if (isSmallest) {
+      backlogFallback.startTimer(tier);
+    }
     Optional<QueuedSnapshot> queued = selectFirstSnapshot(tier);
     long revision = queued.map(QueuedSnapshot::getRevision).orElse(counts.getRevision());
     boolean isReused = revision != counts.getRevision();
@@ -381,6 +395,7 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         queued.map(QueuedSnapshot::getResult).orElseGet(counts::takeSnapshot),
         () -> {
           state = State.WAITING;
+          backlogFallback.stopTimer();
           evaluationsByTier.put(
               tier.getId(), new Evaluation(revision, settled, lag, context.nanoTime()));
         },
@@ -399,11 +414,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
             sendExactAnswer(basis, lag);
           } else if ((isSmallest || demand.isDeclared())
               // The lag says nothing about a version that has settled since.
-              && basis.snapshot().getLayout().settled().equals(settled)
-              && !basis.needsGrowth()
-              && isConvergedAnswerDue(lag)
-              && approximations.admitConvergedAnswer(basis.cut(), lag)) {
-            sendConvergedAnswer(tier, basis, lag);
+              && basis.snapshot().getLayout().settled().equals(settled)) {
+            convergeIfComplete(tier, basis, lag);
           }
         });
   }
@@ -501,14 +513,19 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
     return !query.exactOnly() || query.stopWhenConverged();
   }
 
-  private void sendConvergedAnswer(Tier tier, AnswerBasis basis, Lag lag) {
+  /** Sends a converged answer if one is due, and {@code basis} lacks only the sites of the lag. */
+  final void convergeIfComplete(Tier tier, AnswerBasis basis, Lag lag) {
+    if (!basis.hasConverged(lag)
+        || !isConvergedAnswerDue(lag)
+        || !approximations.admitConvergedAnswer(basis.cut(), lag)) {
+      return;
+    }
     convergedLag = lag;
     approximations.recordConvergence(tier);
     if (sendsConvergedAnswer(lag)) {
-      state = State.SENDING;
       trace.recordAnswer(basis.snapshot().getLayout().plan().size());
       onFinalSnapshot(basis.snapshot());
-      approximations.sendConverged(tier, basis, lag, () -> state = State.WAITING);
+      approximations.sendConverged(tier, basis, lag);
     }
   }
 
