@@ -277,14 +277,15 @@ public final class SiteAdvancer {
         forecast.isPresent() && getForecastId(forecast) != getForecastId(poll.forecast());
     boolean needsNewRequest = lacksForecast || copies.replaceRestartedCopy(site);
     boolean isBulk = isBulkRange(from, to);
-    if (isBulk && isThrottled()) {
+    RefreshSize size = estimateRefreshSize(from, to, forecast);
+    if (size == RefreshSize.BULK && isThrottled()) {
       abandonAdvance(site);
     } else if (to.sequence() > from.sequence() && !needsNewRequest) {
-      reserveLogSpace(site, from, to);
-      RefreshSize size = estimateRefreshSize(from, to, forecast);
+
       poll.call().expectReply(getRefreshRouting(size));
       if (size == RefreshSize.BULK) {
         bulkPollSites.add(site);
+        reserveLogSpace(site, from, to);
       }
       longPolls.remove(site);
       advances.put(
@@ -349,15 +350,13 @@ public final class SiteAdvancer {
   }
 
   private void reserveLogSpace(Site site, SitePosition from, SitePosition to) {
-    if (isBulkRange(from, to)) {
-      vectors
-          .getSpace()
-          .reserveRefresh(
-              tierId,
-              site.getName(),
-              counts.getContribution(site).vector(),
-              to.countChangesSince(from) / (from.getBasketCount() + 1.0));
-    }
+    vectors
+        .getSpace()
+        .reserveRefresh(
+            tierId,
+            site.getName(),
+            counts.getContribution(site).vector(),
+            to.countChangesSince(from) / (from.getBasketCount() + 1.0));
   }
 
   private RefreshSize estimateRefreshSize(
@@ -485,7 +484,9 @@ public final class SiteAdvancer {
         SiteRange.newBuilder().setForecastId(getForecastId(forecast)));
     long expectedBytes = (long) REPLY_BYTES_PER_ITEMSET * (newest.size() - from.version().size());
     pendingBytes += expectedBytes;
-    reserveLogSpace(site, from.position(), to.getPosition());
+    if (size == RefreshSize.BULK) {
+      reserveLogSpace(site, from.position(), to.getPosition());
+    }
     advances.put(
         site,
         new Advance(

@@ -13,7 +13,7 @@ import java.time.Duration;
 final class CleaningRateLimiter {
   private static final double MIN_RATIO = 1.5;
 
-  /** Applies while it is cheap, and leaves room for the burst of an expiry. */
+  /** Applies while it is cheap, which leaves room for a burst, and near the target size. */
   private static final double MAX_RATIO = 4;
 
   /** Cleaning a segment of the largest size in this time, which is 8 MiB a second, is cheap. */
@@ -42,8 +42,10 @@ final class CleaningRateLimiter {
           (double) context.tuning().logSegmentBytes()
               * (context.nanoTime() - accountedNanos)
               / CHEAP_SEGMENT_PERIOD.toNanos();
-      double dueBytes = Math.clamp(cheapBytes, MIN_RATIO * addedBytes, MAX_RATIO * addedBytes);
       LogSpace space = vectors.getSpace();
+      double minRatio = space.approachesTargetSize() ? MAX_RATIO : MIN_RATIO;
+      double dueBytes = Math.clamp(cheapBytes, minRatio * addedBytes, MAX_RATIO * addedBytes);
+
       owedBytes =
           space.hasGarbage(2) ? Math.min(space.getLiveBytes(), owedBytes + (long) dueBytes) : 0;
       accountedRefreshBytes = vectors.getRefreshBytes();

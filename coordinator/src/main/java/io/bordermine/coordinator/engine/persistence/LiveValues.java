@@ -61,6 +61,26 @@ final class LiveValues {
     partitions.keySet().retainAll(writers);
   }
 
+  /**
+   * Returns the size of the used forecasts of {@code group} that are still stored. Their successors
+   * follow their deletion, so they count as live.
+   */
+  long countUsedForecastBytes(int group) {
+    long byteCount = 0;
+    for (CheckpointWriter writer : writers) {
+      for (Site site : listSites(writer, group)) {
+        Contribution contribution = writer.getTier().getCounts().getContribution(site);
+        byteCount +=
+            vectors
+                .findForecast(writer.getTier().getId(), site)
+                .filter(forecast -> forecast.isObsoleteAt(contribution.state().position()))
+                .map(forecast -> forecast.getChanges().countBytes())
+                .orElse(0L);
+      }
+    }
+    return byteCount;
+  }
+
   /** Returns the readable values of {@code group}, and has the lost vectors fetched again. */
   List<Value> listValues(int group) {
     List<Value> values = new ArrayList<>();

@@ -202,15 +202,16 @@ final class LogCleaner {
     round.valueCount += listed.size();
     group.dueReplyCount =
         vectors.getReplyCount(group.index) + listed.size() + context.tuning().maxChunkCount();
-    recordInspection(group, createInspection(listed));
+    recordInspection(group, createInspection(group, listed));
     return listed;
   }
 
-  private Inspection createInspection(List<Value> listed) {
+  private Inspection createInspection(Group group, List<Value> listed) {
     return new Inspection(
         vectors.getUnreferencedOffset(),
         listed.stream().map(Value::records).toList(),
-        listed.stream().mapToLong(Value::byteCount).sum());
+        listed.stream().mapToLong(Value::byteCount).sum()
+            + values.countUsedForecastBytes(group.index));
   }
 
   private void recordInspection(Group group, Inspection inspection) {
@@ -278,8 +279,8 @@ final class LogCleaner {
     LogUsage previous = describeUsage();
     List<Inspection> previousInspections = groups.stream().map(group -> group.inspection).toList();
     if (!round.rewrites.isEmpty()) {
-      round.groups.forEach(
-          group -> recordInspection(group, createInspection(values.listValues(group.index))));
+      round.groups.forEach(group ->
+          recordInspection(group, createInspection(group, values.listValues(group.index))));
     }
     LogUsage current = describeUsage();
     return vectors

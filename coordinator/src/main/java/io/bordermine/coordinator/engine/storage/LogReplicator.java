@@ -42,7 +42,7 @@ public final class LogReplicator {
   /** A leader with a copy of up to this age fetches at most this much, about a second's worth. */
   private static final Duration MAX_USABLE_AGE = Duration.ofMinutes(1);
 
-  static final long MAX_TAKEOVER_BYTES = 64 << 20;
+  private static final long MAX_TAKEOVER_BYTES = 64 << 20;
 
   /** No record is deleted that a follower lacks, unless it lags by more than this. */
   private static final int MAX_PROTECTED_SEGMENT_COUNT = 8;

@@ -29,6 +29,9 @@ final class LogServer {
   private static final int MAX_FETCH_BYTES = 16 << 20;
   private static final int MAX_LAG_BYTES = 2 * MAX_FETCH_BYTES;
 
+  /** More than the cleaner's merges and a checkpoint add at once. */
+  private static final int OVERLOAD_LAG_BYTES = 256 << 20;
+
   final KeptSums keptSums;
   private final EventLoop loop;
   private final Executor diskExecutor;
@@ -213,11 +216,11 @@ final class LogServer {
         .thenAccept(_ -> {});
   }
 
-  /** Returns whether a follower lacks more than it would fetch if it were elected. */
+  /** Returns whether records arrive faster than a working follower copies them. */
   boolean hasLaggingFollower() {
     return followers.values().stream()
-        .anyMatch(follower ->
-            follower.missingBytes() > LogReplicator.MAX_TAKEOVER_BYTES && makesProgress(follower));
+        .anyMatch(
+            follower -> follower.missingBytes() > OVERLOAD_LAG_BYTES && makesProgress(follower));
   }
 
   private boolean makesProgress(Follower follower) {

@@ -11,7 +11,10 @@ import java.util.function.BooleanSupplier;
  */
 public final class LogSpace {
   /** With two segments of slack and a round in progress, the log stays within 1.4 times. */
-  private static final double TARGET_SIZE_RATIO = 1.3;
+  private static final double TARGET_SIZE_RATIO = 4.0 / 3;
+
+  /** From here on the cleaner works at its highest rate, so that refreshes rarely have to pause. */
+  private static final double WARNING_SIZE_RATIO = 1.25;
 
   /** About a second of the disk. Until they are written, replies stay on the heap. */
   private static final long MAX_UNWRITTEN_BYTES = 256 << 20;
@@ -81,9 +84,13 @@ public final class LogSpace {
     return getLogBytes() > getLiveBytes() + segmentCount * log.computeSegmentBytes();
   }
 
+  public boolean approachesTargetSize() {
+    return exceedsSize(WARNING_SIZE_RATIO);
+  }
+
   /** Returns whether rounds of cleaning should follow each other without a pause. */
   public boolean isLogTooLarge() {
-    return hasGarbage(2) && (exceedsTargetSize() || isDiskShort(10));
+    return hasGarbage(2) && (exceedsSize(TARGET_SIZE_RATIO) || isDiskShort(10));
   }
 
   /** Sets the size of the largest tier, whose refreshes pause first. */
@@ -106,7 +113,7 @@ public final class LogSpace {
     if (isInUse) {
       return !(isDiskShort(isLargest ? 4 : 2) && expectsRelief());
     }
-    return !((exceedsTargetSize() || isDiskShort(6)) && expectsRelief())
+    return !((exceedsSize(TARGET_SIZE_RATIO) || isDiskShort(6)) && expectsRelief())
         && !hasLaggingFollower.getAsBoolean();
   }
 
@@ -117,9 +124,9 @@ public final class LogSpace {
         && getLogBytes() + reservedBytes > getLiveBytes() + 2 * log.computeSegmentBytes();
   }
 
-  private boolean exceedsTargetSize() {
+  private boolean exceedsSize(double liveRatio) {
     return getLogBytes() + reservedBytes
-        > TARGET_SIZE_RATIO * getLiveBytes() + 2 * log.computeSegmentBytes();
+        > liveRatio * getLiveBytes() + 2 * log.computeSegmentBytes();
   }
 
   private boolean isDiskShort(int roundCount) {

@@ -75,7 +75,7 @@ class LogSpaceTest {
 
   @Test
   void unusedTierRequestsOnlyWhatFitsTheTargetSize() {
-    assertEquals(0.3 * LIVE_COUNT, requestBulkRefreshes(false), 5);
+    assertEquals(LIVE_COUNT / 3.0, requestBulkRefreshes(false), 5);
     assertTrue(space.allowsRefresh(LARGEST_SIZE, true));
     space.releaseRefresh(1, "site-0");
     assertTrue(space.allowsRefresh(LARGEST_SIZE, false));
