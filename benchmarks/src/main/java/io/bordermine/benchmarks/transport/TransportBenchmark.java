@@ -28,6 +28,8 @@ import java.util.function.BiConsumer;
 public final class TransportBenchmark implements Connection.Handler {
   private static final byte[] SMALL_MESSAGE = new byte[50];
   private static final byte[] LARGE_MESSAGE = new byte[3_000_000];
+  private static final byte[] SMALL_TIER_REPLY = new byte[30_000];
+  private static final byte[] ENDLESS_MESSAGE = new byte[200_000_000];
   private static final int CONNECT_BATCH_SIZE = 200;
 
   private final ThreadEventLoop loop = new ThreadEventLoop("benchmark");
@@ -84,6 +86,9 @@ public final class TransportBenchmark implements Connection.Handler {
     for (var link : List.of(new LinkLimit(120, 2), new LinkLimit(60, 10), new LinkLimit(30, 50))) {
       measureLink(link, "send", Connection::send);
       measureLink(link, "sendBulk", Connection::sendBulk);
+      for (int connectionCount : new int[] {1, 2, 8}) {
+        measureSharedLink(link, connectionCount);
+      }
     }
     measureStep("open 600 connections", () -> openConnections(600));
     for (int run = 0; run < 3; run++) {
@@ -122,6 +127,35 @@ public final class TransportBenchmark implements Connection.Handler {
     System.out.printf(
         "%s, %s: 3 MB in %.0f ms; slowest small message %.0f ms%n",
         link, methodName, (largeArrivalNanos - startNanos) / 1e6, maxDelayNanos / 1e6);
+  }
+
+  /** Times a probe and a small tier's reply while each connection of a link sends a long reply. */
+  private void measureSharedLink(LinkLimit link, int connectionCount) throws InterruptedException {
+    Network limited = client.withLinkLimit(link, _ -> true);
+    List<Connection> senders = new ArrayList<>();
+    for (int index = 0; index < connectionCount; index++) {
+      senders.add(limited.connect(address, loop, this));
+      accepted.take();
+      senders.getLast().sendBulk(ENDLESS_MESSAGE);
+      Thread.sleep(500);
+    }
+    long maxProbeNanos = 0;
+    long maxReplyNanos = 0;
+    for (int run = 0; run < 8; run++) {
+      Connection sender = senders.get(run % connectionCount);
+      long startNanos = System.nanoTime();
+      sender.send(SMALL_MESSAGE);
+      smallArrivals.acquire();
+      long probedNanos = System.nanoTime();
+      sender.sendBulk(SMALL_TIER_REPLY, 0);
+      largeArrivals.acquire();
+      maxProbeNanos = Math.max(maxProbeNanos, probedNanos - startNanos);
+      maxReplyNanos = Math.max(maxReplyNanos, System.nanoTime() - probedNanos);
+    }
+    senders.forEach(Connection::close);
+    System.out.printf(
+        "%s, %d busy connections: slowest small message %.0f ms; slowest 30 KB %.0f ms%n",
+        link, connectionCount, maxProbeNanos / 1e6, maxReplyNanos / 1e6);
   }
 
   private void openConnections(int totalCount) throws InterruptedException {
