@@ -45,6 +45,10 @@ public final class Uplink {
   private final List<Link> links = new ArrayList<>();
   private final AtomicLong heartbeatBytes = new AtomicLong();
   private long closedLinkBytes;
+
+  /** The last estimate of any link. The longest replies follow an outage or a failover at once. */
+  private boolean wasSlow;
+
   private boolean closed;
 
   /**
@@ -268,7 +272,7 @@ public final class Uplink {
       } else if (message.hasRequest()
           && message.getRequest().getTaskCase() == Request.TaskCase.TASK_NOT_SET) {
         deliverWithSharedTask(message.getRequest());
-      } else if (message.getRequest().getAdvance().getAcceptsJoinCoding() && connection.isSlow()) {
+      } else if (message.getRequest().getAdvance().getAcceptsJoinCoding() && isSlow()) {
         listener.onMessage(
             this,
             DownstreamMessage.newBuilder()
@@ -280,6 +284,13 @@ public final class Uplink {
         }
         listener.onMessage(this, message);
       }
+    }
+
+    private boolean isSlow() {
+      if (connection.hasRateEstimate() || connection.isSlow()) {
+        wasSlow = connection.isSlow();
+      }
+      return wasSlow;
     }
 
     private void deliverWithSharedTask(Request request) {

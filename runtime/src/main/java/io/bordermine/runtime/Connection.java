@@ -47,6 +47,11 @@ public interface Connection {
     return false;
   }
 
+  /** Returns false until enough bulk bytes have been sent to rule out a slow link. */
+  default boolean hasRateEstimate() {
+    return true;
+  }
+
   /**
    * Returns the peers' highest common protocol version. Valid from the first received message on.
    */

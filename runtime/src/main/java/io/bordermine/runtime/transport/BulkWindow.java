@@ -20,11 +20,16 @@ final class BulkWindow {
   /** The weight of one acknowledgement in {@link #nanosPerByte}. */
   private static final double SAMPLE_WEIGHT = 1.0 / 16;
 
+  /** After this many samples, {@link #nanosPerByte} has reached two thirds of their mean. */
+  private static final int MIN_SAMPLE_COUNT = 16;
+
   private final ArrayDeque<SentChunk> unacknowledged = new ArrayDeque<>();
   private long windowBytes = INITIAL_WINDOW_BYTES;
   private long inFlightBytes;
   private long minRoundTripNanos = Long.MAX_VALUE;
   private volatile double nanosPerByte;
+  private volatile boolean hasRateEstimate;
+  private long sampleCount;
   private long acknowledgedNanos;
   private boolean wasFull;
 
@@ -35,7 +40,11 @@ final class BulkWindow {
     return inFlightBytes + FrameType.MAX_PAYLOAD_BYTES <= windowBytes;
   }
 
-  /** The only method that any thread may call. */
+  /** Any thread may call it, like {@link #isSlow}. */
+  boolean hasRateEstimate() {
+    return hasRateEstimate;
+  }
+
   boolean isSlow() {
     return nanosPerByte > SLOW_NANOS_PER_BYTE;
   }
@@ -71,6 +80,7 @@ final class BulkWindow {
       double sample =
           Math.min((double) (nowNanos - acknowledgedNanos) / chunk.length, 4 * SLOW_NANOS_PER_BYTE);
       nanosPerByte = (1 - SAMPLE_WEIGHT) * nanosPerByte + SAMPLE_WEIGHT * sample;
+      hasRateEstimate = ++sampleCount >= MIN_SAMPLE_COUNT;
     }
     wasFull = isFull && !unacknowledged.isEmpty();
     acknowledgedNanos = nowNanos;

@@ -151,6 +151,11 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   }
 
   @Override
+  public boolean hasRateEstimate() {
+    return window.hasRateEstimate();
+  }
+
+  @Override
   public int getVersion() {
     return version;
   }

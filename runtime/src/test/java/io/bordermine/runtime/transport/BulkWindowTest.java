@@ -87,6 +87,7 @@ final class BulkWindowTest {
       acknowledgementTimes.forEach(window::recordAcknowledgement);
       acknowledgementTimes.clear();
     }
+    assertEquals(chunkCount > 1, window.hasRateEstimate());
     assertEquals(megabitsPerSecond < 5, window.isSlow());
   }
 }
