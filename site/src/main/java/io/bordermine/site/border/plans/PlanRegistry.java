@@ -311,7 +311,7 @@ public final class PlanRegistry {
   CompletableFuture<PreparedPlan> decodePlan(PlanSlot slot, Plan base, List<ByteString> deltas) {
     // All copies in the process wait for this job, so no request may cancel or delay it.
     Job job = copy.createJob(WorkClass.WARM);
-    // An itemset takes about one byte.
+    // An added itemset takes about one byte, and even a short delta may copy the base.
     long byteCount = deltas.stream().mapToLong(ByteString::size).sum();
     return slot.reference
         .decodePlan(
@@ -319,7 +319,7 @@ public final class PlanRegistry {
             decoder -> {
               var _ =
                   job.submitPass(
-                      byteCount,
+                      base.size() + byteCount,
                       () -> {
                         decoder.run();
                         return true;
