@@ -9,7 +9,9 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.protocol.wire.ForecastTask;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -77,16 +79,21 @@ class RepeatedCountingTest {
 
   @Test
   void standbyCountsThePlansInTheOrderOfTheirListing() {
-    Plan large = createItemPlan(2 * ITEM_COUNT, TIER_ID + 1);
-    listPlans(List.of(), List.of(), 1);
-    Plan small = createItemPlan(2, TIER_ID + 2);
-    coordinator.holdScans();
-    coordinator.sendActivePlans(List.of(large));
-    listPlans(List.of(small, large), List.of(), 5);
-    coordinator.releaseScans();
-    coordinator.simulation.waitUntil(() -> getCountBytes() > 0, TestCoordinator.TIMEOUT);
-    coordinator.holdScans();
-    coordinator.assertRefresh(small, log.getHead(), insertBatch());
+    LocalDate day = LocalDate.ofEpochDay(4);
+    var scope = new PlanScope(day, day, null, List.of());
+    var delta = new PlanDelta(0.1, List.of("i0"), new long[0], new int[0], TIER_ID + 1, 0, scope);
+    Plan small = coordinator.extendPlan(Plan.EMPTY, delta).plan();
+    for (Plan plan : List.of(items, small)) {
+      // A forecast fetches the plan without counting it.
+      coordinator.requestReply(
+          coordinator
+              .createRequest(ORIGIN, log.getHead())
+              .setForecast(ForecastTask.newBuilder().setPlanVersion(plan.getVersion())));
+    }
+    for (int second = 0; second < 20 && coordinator.getScanCount() == 0; second++) {
+      listPlans(List.of(small, items), List.of(), 1);
+    }
+    assertEquals(4 * BATCH_SIZE, coordinator.getScannedBaskets("recount"));
   }
 
   @Test
@@ -133,11 +140,13 @@ class RepeatedCountingTest {
     }
   }
 
-  /** Each insert omits one occurrence of every pair. */
+  /** The first insert enters the sketch, and each omits one occurrence of every pair. */
   private void raiseWatermark(int insertCount) {
     for (int round = 0; round < insertCount; round++) {
       SitePosition from = log.getHead();
-      SitePosition padded = log.insertBatch(nCopies(BATCH_SIZE, Set.of("i0")));
+      SitePosition padded =
+          log.insertBatch(
+              round == 0 ? nCopies(20, Set.of("i1", "i2")) : nCopies(BATCH_SIZE, Set.of("i0")));
       coordinator.assertRefresh(items, from, padded);
       coordinator.assertRefresh(items, padded, log.expireBatch(padded.sequence()));
       listPlans(List.of(items), List.of(), 4);
