@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The load of one phase.
@@ -128,6 +129,12 @@ record Phase(String name, double seconds, double commitRate, int analystCount, S
 
   boolean hasTrait(Trait trait) {
     return traits.contains(trait);
+  }
+
+  /** Returns whether it has one of the events of {@code replay --workload limits}. */
+  boolean isAtLimit() {
+    return Stream.of(Trait.MASS_RETURN, Trait.MASS_EXPIRY, Trait.FAILOVER, Trait.RESTART)
+        .anyMatch(this::hasTrait);
   }
 
   /** Returns whether the analysts accept a converged answer at the start. */

@@ -33,6 +33,7 @@ final class PhaseRunner implements AutoCloseable {
   /** A site's automatic window notices midnight within this time. */
   private static final Duration WINDOW_CHECK_DELAY = Duration.ofSeconds(5);
 
+  private static final int SKIPPED_REQUEST_COUNT = 100;
   private static final int MASS_EXPIRY_DAYS = 14;
   private static final Duration MASS_EXPIRY_SPREAD = Duration.ofMillis(500);
   private static final double MASS_RETURN_FRACTION = 0.75;
@@ -60,6 +61,7 @@ final class PhaseRunner implements AutoCloseable {
   private long spreadEndNanos = System.nanoTime();
 
   private volatile long phaseStartNanos;
+  private int limitPhaseCount;
 
   /** The time of the phase's fault or return, once it has happened. */
   private volatile OptionalLong eventNanos = OptionalLong.empty();
@@ -121,6 +123,10 @@ final class PhaseRunner implements AutoCloseable {
       analysts.setReconnecting(phase.hasTrait(Phase.Trait.RECONNECT));
       analysts.markAnswered(scenarios.lowestSupport());
       analysts.excludeFromScopes(addedSite.getName());
+      if (phase.isAtLimit()) {
+        // Each phase continues at another point of the analysts' sequences.
+        analysts.skipRequests(SKIPPED_REQUEST_COUNT * ++limitPhaseCount);
+      }
       analysts.startQueries();
       if (phase.hasTrait(Trait.DAY_MIX)) {
         sideRequests.startRequests();

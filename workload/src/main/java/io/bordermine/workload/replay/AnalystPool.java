@@ -38,6 +38,7 @@ public final class AnalystPool implements AutoCloseable {
   private List<Request> scopedRequests;
   private volatile double thinkTimeFactor = 1;
   private volatile boolean isReconnecting;
+  private int skippedRequestCount;
   private volatile Analyst.Goal goal;
 
   public AnalystPool(
@@ -118,11 +119,21 @@ public final class AnalystPool implements AutoCloseable {
     isReconnecting = reconnecting;
   }
 
+  /**
+   * Has each analyst of later {@link #startQueries} omit its first {@code requestCount} requests.
+   * An analyst needs many steps to reach the deep tier, so a short run would otherwise seldom use
+   * it.
+   */
+  public void skipRequests(int requestCount) {
+    skippedRequestCount = requestCount;
+  }
+
   public void startQueries() {
     running =
         runOnAllAnalysts(index -> {
           SplittableRandom random = randoms.get(index);
           Supplier<Request> mix = createMix(random);
+          Stream.generate(mix).limit(skippedRequestCount).forEach(_ -> {});
           long previousNanos = System.nanoTime();
           while (Tasks.waitUntil(previousNanos + drawThinkNanos(random), stop)) {
             previousNanos = runQuery(index, mix.get(), goal).completedNanos();
