@@ -174,6 +174,23 @@ class TierUrgencyTest extends SimulatedClusterTest {
   }
 
   @Test
+  void unusedDeepTierSumsFrequentCommitsUntilItsNextQuery() {
+    startTiers(Shape.createFlat(2));
+    runSeconds(11);
+    int start = requests.size();
+    for (int second = 0; second < 60; second++) {
+      client.insertBatch(0, "1x rye");
+      runSeconds(1);
+    }
+    int requestCount = listDeepRequestsFrom(start).size();
+    assertTrue(requestCount >= 2 && requestCount <= 6, requestCount + " deep requests");
+
+    AnswerStream deep = sendDeepQuery();
+    cluster.simulation.waitUntil(deep::hasEnded, Duration.ofMillis(500));
+    assertEquals(2061, deep.getCounts().get("rye"));
+  }
+
+  @Test
   void successorAsksForTheDeepTierAfterTheSmallOne() {
     startTiers(Shape.createFlat(2).withThreeCoordinators());
     runSeconds(5);

@@ -1,7 +1,5 @@
 package io.bordermine.coordinator.engine.contributions;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.sites.Site;
 import java.time.Duration;
@@ -32,15 +30,16 @@ final class CatchUps {
 
   /** Records that {@code site} should wait, and returns false from {@code timeout} on. */
   boolean holdSite(Site site, Duration timeout) {
-    if (!isHeld(site)) {
-      holdStartNanosBySite.put(site, context.nanoTime());
+    if (holdStartNanosBySite.putIfAbsent(site, context.nanoTime()) == null) {
       context.metrics().heldCatchUps().increment();
     }
-    return !context.hasElapsed(requireNonNull(holdStartNanosBySite.get(site)), timeout);
+    return isHeld(site, timeout);
   }
 
-  boolean isHeld(Site site) {
-    return holdStartNanosBySite.containsKey(site);
+  /** A hold also ends by its {@code timeout} in a tier that no longer asks for refreshes. */
+  boolean isHeld(Site site, Duration timeout) {
+    Long startNanos = holdStartNanosBySite.get(site);
+    return startNanos != null && !context.hasElapsed(startNanos, timeout);
   }
 
   boolean isStarted(Site site) {

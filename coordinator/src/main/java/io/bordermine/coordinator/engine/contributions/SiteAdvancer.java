@@ -3,7 +3,6 @@ package io.bordermine.coordinator.engine.contributions;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.coordinator.engine.context.EngineContext;
-import io.bordermine.coordinator.engine.counts.CountSums;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
 import io.bordermine.coordinator.engine.counts.SiteState;
 import io.bordermine.coordinator.engine.sites.Call;
@@ -18,11 +17,9 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.protocol.JoinCodec;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.VectorCodec;
-import io.bordermine.protocol.wire.AdvanceTask;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
-import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SiteRange;
 import java.time.Duration;
 import java.util.HashSet;
@@ -46,12 +43,7 @@ import org.slf4j.LoggerFactory;
  * ends, and load makes refreshes larger instead of more numerous.
  */
 public final class SiteAdvancer {
-  private static final Duration SCAN_RETRY_DELAY = Duration.ofSeconds(10);
-  private static final Duration SMALL_PLAN_SCAN_RETRY_DELAY = Duration.ofSeconds(5);
-
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteAdvancer.class);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(700);
-  private static final Duration LARGE_PLAN_RETRY_DELAY = Duration.ofSeconds(3);
 
   /**
    * By then a smaller tier's reply is mostly on a slow link, and the site's cores would be idle. It
@@ -65,9 +57,6 @@ public final class SiteAdvancer {
   /** A large plan's reply has 256 KB from about the baskets of a bulk load divided by this. */
   private static final int LONG_REFRESH_DIVISOR = 10;
 
-  /** The reply log stores a reply as it is, so all coordinators must read that form. */
-  private static final int NEGATION_VERSION = 6;
-
   /** A count with its share of the excesses, as it is received and as it is stored. */
   private static final int REPLY_BYTES_PER_ITEMSET = 3;
 
@@ -78,7 +67,9 @@ public final class SiteAdvancer {
   private final TierCounts counts;
   private final ExpiryForecasts forecasts;
   private final CountingCopies copies = new CountingCopies();
+  private final AdvanceRequests requests;
   private final CatchUps catchUps;
+  private final RefreshPacer pacer;
   private final Map<Site, Advance> advances = new LinkedHashMap<>();
 
   /**
@@ -116,24 +107,17 @@ public final class SiteAdvancer {
    * What the tier asks of its sites now.
    *
    * @param refreshes whether the sites with new commits are asked too
+   * @param isRequested whether a query or a monitor has asked for those refreshes
    * @param holdsCut whether the sites stay at their counted positions
    * @param isBusyForSmallerTier whether a smaller tier is catching up with a site
    */
   public record Orders(
       boolean refreshes,
+      boolean isRequested,
       boolean holdsCut,
       Priority stepPriority,
       Priority refreshPriority,
       Predicate<Site> isBusyForSmallerTier) {}
-
-  /** How long a refresh takes a site and its uplink. */
-  private enum RefreshSize {
-    SHORT,
-    /** It takes the slowest link over a second, or is a nightly expiry with its forecast. */
-    LONG,
-    /** The site has many baskets to count. */
-    BULK
-  }
 
   /** The sites that one call asks. */
   private record CallKey(PlanVersion base, RefreshSize size) {}
@@ -168,16 +152,14 @@ public final class SiteAdvancer {
     this.counts = counts;
     this.forecasts = forecasts;
     heldReplies = new HeldReplies(context);
+    requests = new AdvanceRequests(context, counts, copies.preferredNodes);
     catchUps = new CatchUps(context);
+    pacer = new RefreshPacer(context, this::updateSite);
   }
 
   /** Returns how requests that make a site scan its window are routed. */
   public Call.Routing getScanRouting() {
-    return new Call.Routing(copies.preferredNodes, SCAN_RETRY_DELAY, false);
-  }
-
-  private Duration getRefreshRetryDelay() {
-    return isLarge() ? LARGE_PLAN_RETRY_DELAY : RETRY_DELAY;
+    return requests.getScanRouting();
   }
 
   /** Returns whether even the tier's short catch-ups and awaited steps yield to smaller tiers. */
@@ -186,7 +168,7 @@ public final class SiteAdvancer {
   }
 
   private boolean isLarge() {
-    return counts.getSettled().size() > context.tuning().largePlanSize();
+    return requests.isLarge(counts.getSettled());
   }
 
   /** Records that the sites have received the last delta of {@code version}. */
@@ -212,7 +194,7 @@ public final class SiteAdvancer {
   /** Includes a catch-up that waits for a smaller tier. */
   public boolean hasBulkAdvance(Site site) {
     Advance advance = advances.get(site);
-    return advance == null ? catchUps.isHeld(site) : advance.isBulk();
+    return advance == null ? catchUps.isHeld(site, SMALLER_TIER_TIMEOUT) : advance.isBulk();
   }
 
   /** Returns whether a {@linkplain CatchUps catch-up} of {@code site} is requested or unapplied. */
@@ -254,6 +236,8 @@ public final class SiteAdvancer {
     long sequence = site.getVerified().getSequence();
     if (from.version().isBefore(newest) && sequence > 0) {
       outdatedSites.add(site);
+    } else if (pacer.isPaused(site)) {
+      return;
     } else if (!newest.isEmpty() && sequence > from.position().sequence()) {
       changedSites.add(site);
     } else if (!from.version().isEmpty() && !site.isUnreachable()) {
@@ -282,7 +266,7 @@ public final class SiteAdvancer {
       abandonAdvance(site);
     } else if (to.sequence() > from.sequence() && !needsNewRequest) {
 
-      poll.call().expectReply(getRefreshRouting(size));
+      poll.call().expectReply(requests.getRefreshRouting(size));
       if (size == RefreshSize.BULK) {
         bulkPollSites.add(site);
         reserveLogSpace(site, from, to);
@@ -382,6 +366,7 @@ public final class SiteAdvancer {
   public void advanceSites(Orders orders) {
     holdsCut = orders.holdsCut();
     updatePriorities(orders.stepPriority(), orders.refreshPriority());
+    pacer.setEnabled(refreshPriority == Priority.BACKGROUND && !orders.isRequested());
     orderBulkPolls(orders);
     sortOutdatedSites();
     Map<CallKey, Call> calls = new LinkedHashMap<>();
@@ -516,7 +501,9 @@ public final class SiteAdvancer {
 
   /** Returns the position to which the next advance of {@code site} leads. */
   public VerifiedPosition selectTarget(Site site, Contribution contribution) {
-    return holdsCut
+    boolean staysPaused =
+        pacer.isPaused(site) && canStepInPlace(site, contribution.getSummedState());
+    return (holdsCut || staysPaused)
             && !contribution.state().version().isEmpty()
             && !counts.lacksSettledVersion(contribution)
         ? contribution.position()
@@ -552,51 +539,22 @@ public final class SiteAdvancer {
         .forEach(this::abandonAdvance);
   }
 
-  /** The other copy would take as long for a long refresh, and send it over the same uplink. */
-  private Call.Routing getRefreshRouting(RefreshSize size) {
-    return size == RefreshSize.BULK && isLarge()
-        ? getScanRouting()
-        : new Call.Routing(
-            copies.preferredNodes, getRefreshRetryDelay(), size == RefreshSize.SHORT);
-  }
-
-  private AdvanceTask.Builder createTask(PlanVersion base, PlanVersion target) {
-    return AdvanceTask.newBuilder()
-        .setBaseVersion(base.id())
-        .setPlanVersion(target.id())
-        .setAcceptsNegation(context.runtime().network().getClusterVersion() >= NEGATION_VERSION);
-  }
-
   private Call createRefresh(PlanVersion version, RefreshSize size, boolean awaitsCommit) {
     return dispatcher.createCall(
         refreshPriority
             .createRequest()
-            .setAdvance(
-                createTask(version, version)
-                    .setAcceptsJoinCoding(true)
-                    .setAwaitsCommit(awaitsCommit)),
-        getRefreshRouting(size),
+            .setAdvance(requests.createRefreshTask(version, awaitsCommit)),
+        requests.getRefreshRouting(size),
         new ReplyHandler());
   }
 
   private Call createStep(PlanVersion base, PlanVersion newest) {
-    AdvanceTask.Builder task =
-        createTask(base, newest)
-            .setMaxNamedItemCount(CountSums.computeMaxNamedItemCount(context.settings()));
-
-    Request.Builder request = stepPriority.createRequest();
-    if (newest.id() != preparedVersion && base.equals(counts.getSettled())) {
-      // A predicted step has no preparation that would check this limit.
-      task.setMaxExcessCount(Math.max(context.settings().maxReportedCandidates(), newest.size()));
-    }
-    if (newest.id() != preparedVersion || base.isEmpty() || base.ordinal() + 1 < newest.ordinal()) {
-      task.addAllDeltas(counts.getPlan().getDeltasAfter(base));
-    }
-    Call.Routing routing =
-        newest.size() > context.tuning().largePlanSize()
-            ? getScanRouting()
-            : new Call.Routing(copies.preferredNodes, SMALL_PLAN_SCAN_RETRY_DELAY, false);
-    return dispatcher.createCall(request.setAdvance(task), routing, new ReplyHandler());
+    return dispatcher.createCall(
+        stepPriority
+            .createRequest()
+            .setAdvance(requests.createStepTask(base, newest, newest.id() == preparedVersion)),
+        requests.getStepRouting(newest),
+        new ReplyHandler());
   }
 
   /** Applies a reply that {@code site} has sent before it became a member. */
@@ -639,6 +597,7 @@ public final class SiteAdvancer {
         _ -> {});
     if (!from.version().isEmpty() && !from.position().equals(position)) {
       context.metrics().siteRefreshes().increment();
+      pacer.recordRefresh(site);
     }
     return addition;
   }

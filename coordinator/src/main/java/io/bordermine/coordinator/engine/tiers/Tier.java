@@ -401,7 +401,8 @@ public final class Tier implements PersistentTier {
   }
 
   /** A tier that is being built, or that new baskets keep from converging, grows at a fixed cut. */
-  void advanceSites(boolean refreshes, Predicate<Site> isBusyForSmallerTier) {
+  void advanceSites(
+      boolean isFollowing, boolean isRequested, Predicate<Site> isBusyForSmallerTier) {
     boolean holdsCut =
         isServing()
             ? steps.isDiverging() && awaitedThreshold != null
@@ -414,7 +415,8 @@ public final class Tier implements PersistentTier {
             : growth.getPriority();
     advancer.advanceSites(
         new SiteAdvancer.Orders(
-            refreshes,
+            isFollowing || isRequested,
+            isRequested,
             holdsCut,
             // In the warm class, its long replies would share the uplinks with a smaller tier's.
             isDeep() ? Collections.max(List.of(stepPriority, Priority.COLD)) : stepPriority,

@@ -417,11 +417,13 @@ public final class TierManager {
     List<SiteAdvancer> smallerTiers = new ArrayList<>();
     for (Tier tier : listTiersBySize()) {
       boolean isFollowing = tier.isServing() && followsCommits.test(tier);
-      boolean refreshes = isFollowing || (tier.isServing() && refreshRequests.contains(tier));
+      boolean isRequested = tier.isServing() && refreshRequests.contains(tier);
       // A tier that has just been started has not seen its sites yet.
       tier.updateSites(List.of());
       tier.advanceSites(
-          refreshes, site -> smallerTiers.stream().anyMatch(other -> other.isCatchingUp(site)));
+          isFollowing,
+          isRequested,
+          site -> smallerTiers.stream().anyMatch(other -> other.isCatchingUp(site)));
       tier.advancer.setLongPolling(isFollowing && publisher.isCertain());
       if (tier.isServing() && tier.getCounts().getSpace().equals(SearchSpace.DEFAULT)) {
         smallerTiers.add(tier.advancer);

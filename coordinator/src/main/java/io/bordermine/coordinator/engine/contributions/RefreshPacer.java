@@ -1,0 +1,59 @@
+package io.bordermine.coordinator.engine.contributions;
+
+import io.bordermine.coordinator.engine.context.EngineContext;
+import io.bordermine.coordinator.engine.sites.Site;
+import io.bordermine.runtime.Cancellable;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Pauses each site after a refresh that nothing waits for. One reply for four commits has two
+ * thirds of the bytes of four replies. A site that commits less often is not delayed. See
+ * journal/decisions/tier-urgency.md.
+ */
+final class RefreshPacer {
+  /** A pause lasts up to twice as long, so that the sites do not resume together. */
+  private static final Duration MIN_PAUSE = Duration.ofSeconds(10);
+
+  private final EngineContext context;
+  private final Consumer<Site> onResume;
+  private final Map<Site, Cancellable> timersBySite = new LinkedHashMap<>();
+  private boolean isEnabled;
+
+  RefreshPacer(EngineContext context, Consumer<Site> onResume) {
+    this.context = context;
+    this.onResume = onResume;
+  }
+
+  /** Disabling ends all pauses. */
+  void setEnabled(boolean enabled) {
+    isEnabled = enabled;
+    if (!enabled && !timersBySite.isEmpty()) {
+      List.copyOf(timersBySite.keySet()).forEach(this::resumeSite);
+    }
+  }
+
+  void recordRefresh(Site site) {
+    if (isEnabled && !isPaused(site)) {
+      Duration pause =
+          MIN_PAUSE.plusNanos(context.runtime().random().nextLong(MIN_PAUSE.toNanos()));
+      timersBySite.put(site, context.loop().schedule(pause, () -> resumeSite(site)));
+    }
+  }
+
+  boolean isPaused(Site site) {
+    return timersBySite.containsKey(site);
+  }
+
+  private void resumeSite(Site site) {
+    Cancellable timer = timersBySite.remove(site);
+    if (timer != null) {
+      timer.cancel();
+      onResume.accept(site);
+      context.onProgress().run();
+    }
+  }
+}
