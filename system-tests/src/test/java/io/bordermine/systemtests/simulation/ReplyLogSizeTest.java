@@ -7,14 +7,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.state.io.Frames;
 import io.bordermine.core.Threshold;
 import io.bordermine.node.NodeTuning;
+import io.bordermine.protocol.wire.LogRecord;
 import io.bordermine.protocol.wire.LogReply;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Coordinator;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,6 +202,44 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
     }
     assertTrue(maxBytes < 1.15 * initialForecastBytes, maxBytes + " of " + initialForecastBytes);
     assertTrue(countForecastBytes() > 0.9 * initialForecastBytes);
+  }
+
+  /** The cleaner finds the forecast corrupt after an open long poll has offered it. */
+  @Test
+  void replyThatUsesALostForecastIsRequestedAgain() throws InvalidProtocolBufferException {
+    startDay(Shape.createFlat(4), 2048);
+    runCommits(1);
+    corruptForecasts(runningSites.getFirst());
+    for (int batch = 0; batch < 40; batch++) {
+      client.insertBatch(ABSENT_SITE_COUNT + 1, List.of(drawBasket()));
+      runSeconds(1);
+    }
+    expireOldestDay();
+    runQuery(LOW_SUPPORT);
+    assertEquals(0, cluster.sumCounter("bordermine.tier.evictions"));
+  }
+
+  /** Flips the last bit of each forecast of {@code site}, in a log without parts. */
+  private void corruptForecasts(Site site) throws InvalidProtocolBufferException {
+    for (Map.Entry<String, byte[]> file : getLeaderDisk().takeSnapshot().files().entrySet()) {
+      ByteBuffer bytes = ByteBuffer.wrap(file.getValue());
+      while (file.getKey().startsWith("replies-") && bytes.hasRemaining()) {
+        int headerStart = bytes.position() + Frames.HEADER_BYTES + Integer.BYTES;
+        int headerLength = bytes.getInt(bytes.position() + 8) - Integer.BYTES;
+        int end =
+            headerStart
+                + headerLength
+                + Frames.HEADER_BYTES
+                + bytes.getInt(headerStart - Integer.BYTES);
+        if (LogRecord.parseFrom(bytes.slice(headerStart, headerLength))
+            .getForecast()
+            .getSite()
+            .equals(site.id())) {
+          getLeaderDisk().corruptFile(file.getKey(), end - 1);
+        }
+        bytes.position(end);
+      }
+    }
   }
 
   /** The parts 33 to 64 of a segment hold the forecasts. */
