@@ -37,6 +37,9 @@ final class LogCleaner {
   /** Replies stay until a checkpoint includes them, so one is saved after this many groups. */
   private static final int CHECKPOINT_GROUP_COUNT = GROUP_COUNT / 4;
 
+  /** The heap that a merge holds at its peak. */
+  private static final int MERGE_BYTES_PER_ITEMSET = 60;
+
   private static final Duration BACKOFF = Duration.ofSeconds(10);
 
   private final EngineContext context;
@@ -265,11 +268,22 @@ final class LogCleaner {
                 context.loop());
   }
 
-  /** A leader that has to merge by itself spares its cores until space is short. */
+  /**
+   * A leader that has to merge by itself spares its cores until space is short. A merge at a
+   * follower also waits for the link and the disk, so it keeps a core busy for only half of its
+   * time.
+   */
   private int selectConcurrency() {
     int laneCount = Math.ceilDiv(context.runtime().parallelism(), 3);
     int followerCount = vectors.countResponsiveFollowers();
-    return followerCount > 0 || space.isLogTooLarge() ? laneCount * Math.max(1, followerCount) : 1;
+    if (!space.isLogTooLarge()) {
+      return Math.max(1, laneCount * followerCount);
+    }
+    long fittingCount =
+        context.tuning().memoryBytes()
+            / 2
+            / (MERGE_BYTES_PER_ITEMSET * (space.getMaxPlanSize() + 1L));
+    return Math.max(laneCount, followerCount * Math.clamp(fittingCount, laneCount, 2 * laneCount));
   }
 
   private CompletableFuture<Void> deleteUnusedFiles(Round round, long failureCount) {

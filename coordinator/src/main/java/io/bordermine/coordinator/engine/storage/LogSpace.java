@@ -93,6 +93,10 @@ public final class LogSpace {
     return hasGarbage(2) && (exceedsSize(TARGET_SIZE_RATIO) || isDiskShort(10));
   }
 
+  public int getMaxPlanSize() {
+    return maxPlanSize;
+  }
+
   /** Sets the size of the largest tier, whose refreshes pause first. */
   public void setMaxPlanSize(int planSize) {
     maxPlanSize = planSize;
