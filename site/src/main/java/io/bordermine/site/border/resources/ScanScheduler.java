@@ -97,6 +97,7 @@ public final class ScanScheduler {
     return task.result;
   }
 
+  /** Counts the suspensions, and the starts ahead of the oldest job of the same class. */
   long getPreemptionCount() {
     return preemptionCount.get();
   }
@@ -295,6 +296,9 @@ public final class ScanScheduler {
       if (entry == null || entry.task.hasHighThreadPriority() != hasHighPriority) {
         dispatchEntries(runtime);
         return;
+      }
+      if (entry.task.overtakes(entriesByAge.first().task)) {
+        preemptionCount.incrementAndGet();
       }
       removeEntry(entry);
       entry.task.isStarted = true;
