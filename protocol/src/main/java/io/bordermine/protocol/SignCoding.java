@@ -14,12 +14,17 @@ record SignCoding(Mode mode, long negativeCount) {
   /** Each positive value then has the bits of the lowest negative one. */
   private static final int MAX_POSITIVE_DIVISOR = 32;
 
-  /** The ordinal is stored. */
   enum Mode {
-    UNSIGNED,
-    ZIGZAG,
+    UNSIGNED(0),
+    ZIGZAG(1),
     /** From version 6. It saves a bit for each count of an expiry. */
-    NEGATIVES_FIRST
+    NEGATIVES_FIRST(2);
+
+    private final int storedCode;
+
+    Mode(int storedCode) {
+      this.storedCode = storedCode;
+    }
   }
 
   /** The values will be shifted right by {@code shift}. */
@@ -40,16 +45,17 @@ record SignCoding(Mode mode, long negativeCount) {
   }
 
   static SignCoding readFrom(CodedInputStream input) throws IOException {
-    int ordinal = input.readUInt32();
-    if (ordinal < 0 || ordinal >= Mode.values().length) {
-      throw new IOException("the sign coding " + ordinal + " is unknown");
+    int code = input.readUInt32();
+    for (Mode mode : Mode.values()) {
+      if (mode.storedCode == code) {
+        return new SignCoding(mode, mode == Mode.NEGATIVES_FIRST ? input.readUInt64() : 0);
+      }
     }
-    Mode mode = Mode.values()[ordinal];
-    return new SignCoding(mode, mode == Mode.NEGATIVES_FIRST ? input.readUInt64() : 0);
+    throw new IOException("the sign coding " + code + " is unknown");
   }
 
   void writeTo(CodedOutputStream output) throws IOException {
-    output.writeUInt32NoTag(mode.ordinal());
+    output.writeUInt32NoTag(mode.storedCode);
     if (mode == Mode.NEGATIVES_FIRST) {
       output.writeUInt64NoTag(negativeCount);
     }
