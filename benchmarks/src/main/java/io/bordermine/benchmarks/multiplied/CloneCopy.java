@@ -31,6 +31,7 @@ final class CloneCopy implements Uplink.Listener {
   private final int copyIndex;
   private final String node;
   private final NodeRuntime runtime;
+  private final SwitchedNetwork network;
   private final Uplink.Parents parents;
   private final Map<Long, Attempt> attempts = new HashMap<>();
   private final Map<Long, Runnable> longPolls = new HashMap<>();
@@ -40,7 +41,15 @@ final class CloneCopy implements Uplink.Listener {
   private long knownEpochId;
   private boolean silent;
 
-  CloneCopy(Clone clone, int copyIndex, String node, NodeRuntime runtime, Uplink.Parents parents) {
+  /** {@code network} is that of {@code runtime}. */
+  CloneCopy(
+      Clone clone,
+      int copyIndex,
+      String node,
+      NodeRuntime runtime,
+      SwitchedNetwork network,
+      Uplink.Parents parents) {
+    this.network = network;
     this.clone = clone;
     this.copyIndex = copyIndex;
     this.node = node;
@@ -49,14 +58,12 @@ final class CloneCopy implements Uplink.Listener {
   }
 
   void setConnected(boolean connected) {
-    if (connected && uplink == null) {
-      uplink = new Uplink(runtime, parents, this);
-      recordedSentBytes = 0;
-      uplink.start();
-    } else if (!connected && uplink != null) {
-      uplink.close();
-      uplink = null;
+    network.setOn(connected);
+    if (!connected) {
       dropRequests();
+    } else if (uplink == null) {
+      uplink = new Uplink(runtime, parents, this);
+      uplink.start();
     }
   }
 
@@ -64,7 +71,7 @@ final class CloneCopy implements Uplink.Listener {
   void setSilent(boolean isSilent) {
     if (isSilent) {
       dropRequests();
-    } else if (silent && uplink != null) {
+    } else if (silent && network.isOn()) {
       setConnected(false);
       setConnected(true);
     }

@@ -11,7 +11,6 @@ import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.runtime.Connection;
 import io.bordermine.runtime.EventLoop;
-import io.bordermine.runtime.Network;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.system.FileDisk;
@@ -108,13 +107,14 @@ final class Multiplier implements Callable<Integer> {
           new Clone(site.id(), topology.getCloneIndex(index), topology.getLink(index), real);
       real.clones.add(clone);
       for (String node : site.getProcessIds()) {
-        Network link =
-            openNetwork(topology, node).withLinkLimit(topology.getLink(index), _ -> true);
+        var link =
+            new SwitchedNetwork(
+                openNetwork(topology, node).withLinkLimit(topology.getLink(index), _ -> true));
         EventLoop loop = real.loop;
         var random = new SplittableRandom(2L * index + clone.copies.size());
         var runtime = new NodeRuntime(loop, link, disk, loop, loop, loop, 1, random);
         Uplink.Parents parents = topology.selectParents(site.id(), clone.copies.size());
-        clone.copies.add(new CloneCopy(clone, clone.copies.size(), node, runtime, parents));
+        clone.copies.add(new CloneCopy(clone, clone.copies.size(), node, runtime, link, parents));
       }
     }
   }
