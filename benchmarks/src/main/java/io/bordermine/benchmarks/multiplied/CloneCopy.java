@@ -214,6 +214,7 @@ final class CloneCopy implements Uplink.Listener {
     private final long startNanos = runtime.loop().nanoTime();
     private Request request;
     private ReplyCache.@Nullable Computation computation;
+    private int sentByteCount;
 
     Attempt(Uplink.Link link, Request request) {
       this.link = link;
@@ -226,6 +227,9 @@ final class CloneCopy implements Uplink.Listener {
 
     void repeat(Request repeated) {
       request = repeated;
+      if (sentByteCount > 0) {
+        ReplyOrder.promoteReply(link, repeated, sentByteCount);
+      }
       if (computation != null) {
         computation.raisePriority(repeated);
       }
@@ -273,16 +277,24 @@ final class CloneCopy implements Uplink.Listener {
       } else {
         message.getRefusalBuilder().setRequestId(request.getId()).setSite(clone.name);
       }
-      int byteCount = outcome.getSerializedSize();
+      sentByteCount = outcome.getSerializedSize();
       ReplyOrder.sendReply(link, request, message.build());
-      if (byteCount < LARGE_REPLY_BYTES) {
+      if (sentByteCount < LARGE_REPLY_BYTES) {
         attempts.remove(request.getId());
       } else {
         runtime
             .loop()
             .schedule(
-                Duration.ofSeconds(1).plusNanos(byteCount * TRANSIT_NANOS_PER_BYTE),
-                () -> attempts.remove(request.getId(), this));
+                Duration.ofSeconds(1).plusNanos(sentByteCount * TRANSIT_NANOS_PER_BYTE),
+                this::removeWhenSent);
+      }
+    }
+
+    private void removeWhenSent() {
+      if (equals(attempts.get(request.getId())) && link.isSendingReply(request.getId())) {
+        runtime.loop().schedule(Duration.ofSeconds(1), this::removeWhenSent);
+      } else {
+        attempts.remove(request.getId(), this);
       }
     }
   }
