@@ -146,9 +146,11 @@ public final class LookupExecution extends Execution {
     }
     if (barrier == null) {
       barrier = new SoftBarrier(context, sites, this::isWaitingForCounts, () -> {}, 0);
-      sites.stream()
-          .filter(site -> hasCounts() && site.isUnreachable() && mayLag(site))
-          .forEach(this::prepareReport);
+      List<Site> absent =
+          sites.stream()
+              .filter(site -> hasCounts() && site.isUnreachable() && mayLag(site))
+              .toList();
+      absent.forEach(site -> prepareReport(site, absent.size()));
     }
     // A scan may take all sites longer than the delay, so a site is late only beside the others.
     hasPassedBarrier = acceptsLateSites() && barrier.isPassed(Priority.WARM);
@@ -166,10 +168,10 @@ public final class LookupExecution extends Execution {
   }
 
   /** Decodes the vector of {@code site} while the others count. */
-  private void prepareReport(Site site) {
+  private void prepareReport(Site site, int siteCount) {
     sources
         .tiers()
-        .findVectorSource(site, scope)
+        .findLookupSource(site, scope, siteCount)
         .ifPresent(
             tier -> sources.tiers().getAbsentReports().prepareReport(site, tier.getCounts()));
   }
@@ -277,7 +279,7 @@ public final class LookupExecution extends Execution {
     calls.forEach(Call::cancel);
     List<String> unreachableSites = SiteDirectory.listNames(laggingSites, Site::isUnreachable);
     List<Supplier<CompletableFuture<Void>>> tasks =
-        laggingSites.stream().map(this::prepareBounds).toList();
+        laggingSites.stream().map(site -> prepareBounds(site, laggingSites.size())).toList();
     continueWith(
         Futures.runForEach(tasks, context.runtime().parallelism(), Supplier::get)
             .thenCombine(publishCut(new Cut(positions), 0), (_, cut) -> cut),
@@ -306,9 +308,9 @@ public final class LookupExecution extends Execution {
   }
 
   /** Selects the site's position, and returns the task that bounds its counts there. */
-  private Supplier<CompletableFuture<Void>> prepareBounds(Site site) {
+  private Supplier<CompletableFuture<Void>> prepareBounds(Site site, int siteCount) {
     Optional<TierCounts> source =
-        sources.tiers().findVectorSource(site, scope).map(Tier::getCounts);
+        sources.tiers().findLookupSource(site, scope, siteCount).map(Tier::getCounts);
     SiteState counted =
         source.map(counts -> counts.getContribution(site).state()).orElse(SiteState.NONE);
     SitePosition position =

@@ -31,6 +31,15 @@ public final class AbsentReports {
     this.context = context;
   }
 
+  /**
+   * Returns the largest vector that a request decodes for each of {@code siteCount} sites. All of
+   * them take at most twice the budget, so that a wide outage costs no minutes of decoding.
+   */
+  int computeMaxVectorSize(int siteCount) {
+    long itemsetCount = 2 * context.tuning().memoryBytes() / MEMORY_DIVISOR / BYTES_PER_ITEMSET;
+    return Math.clamp(itemsetCount / Math.max(1, siteCount), 0, Integer.MAX_VALUE);
+  }
+
   /** Starts to decode the vector of an unreachable {@code site}, if the budget can keep it. */
   public void prepareReport(Site site, TierCounts source) {
     lastUseNanos = context.nanoTime();

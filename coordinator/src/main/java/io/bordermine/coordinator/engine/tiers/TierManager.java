@@ -322,6 +322,14 @@ public final class TierManager {
     return findVectorSource(site, scope, Integer.MAX_VALUE);
   }
 
+  /**
+   * Does the same among the vectors that a count request can decode for {@code siteCount} sites.
+   */
+  public Optional<Tier> findLookupSource(Site site, PlanScope scope, int siteCount) {
+    return findVectorSource(site, scope, absentReports.computeMaxVectorSize(siteCount))
+        .or(() -> findVectorSource(site, scope));
+  }
+
   private Optional<Tier> findVectorSource(Site site, PlanScope scope, int maxSize) {
     return tiers.values().stream()
         .filter(tier -> {
