@@ -477,6 +477,20 @@ final class BordermineClientTest {
   }
 
   @Test
+  void watchReportsEachWaitForALateSiteOnce() throws IOException {
+    String late = "{\"status\":\"heartbeat\",\"laggingSites\":[\"north\"]}\n";
+    String resumed = "{\"status\":\"heartbeat\"}\n";
+    URI url =
+        startServer(createReply(200, late + late + resumed + formatError("RESULT_TOO_LARGE")));
+    List<String> lines = new ArrayList<>();
+    try (BordermineClient client = createClient(url)) {
+      var watch = new ItemsetWatch(client, Map.of(), line -> lines.add(line + "\n"));
+      assertThrows(BordermineException.class, watch::followChanges);
+    }
+    assertEquals(List.of(late, resumed), lines);
+  }
+
+  @Test
   void laterFailureOfALongQueryIsRetriedToo() throws IOException {
     HttpHandler longStream =
         exchange -> {

@@ -259,6 +259,14 @@ class ConvergedAnswerTest {
   }
 
   @Test
+  void watchNamesALateSiteAsLagging() throws Exception {
+    api.onSubmit =
+        listener -> listener.onAwaitedSites(new AwaitedSites(List.of(), List.of("site-000")));
+    Iterator<JsonNode> lines = api.openStream("/v1/watch", "{'minCount': 10}");
+    assertJson("{'status': 'heartbeat', 'laggingSites': ['site-000']}", lines.next());
+  }
+
+  @Test
   void unlistedBoundOfTopKDoesNotRiseWhenAWideIntervalIsDisplaced() throws Exception {
     LongFunction<Answer> createWithEstimate =
         estimate ->

@@ -1,14 +1,34 @@
 package io.bordermine.coordinator.engine.counts;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.engine.counts.TierModel.ModelSite;
+import io.bordermine.core.result.ItemsetListing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ApproximationTest {
   private static final long MIN_COUNT = 100;
+
+  @Test
+  void answerSharesItsSnapshotUnlessMoreThanADayHasExpired() {
+    ModelSite site = new ModelSite("north");
+    site.insertBaskets(400, "a").insertBaskets(500, "b");
+    TierModel tier = new TierModel(List.of(site));
+    tier.growTo(MIN_COUNT);
+    TierSnapshot snapshot = tier.takeSnapshot();
+
+    assertSame(snapshot.getCounts(), listAfterExpiry(snapshot, 10).snapshot());
+    assertArrayEquals(new long[] {450, 360}, listAfterExpiry(snapshot, 90).toTable().counts());
+  }
+
+  private static ItemsetListing listAfterExpiry(TierSnapshot snapshot, long basketCount) {
+    var expiry = new CutChanges(0, basketCount, -basketCount);
+    return Approximation.createConverged(snapshot, expiry, MIN_COUNT, 1).getListing();
+  }
 
   @Test
   void unlistedBoundBelowTheMinimumCountDoesNotRiseAtOneCut() {
