@@ -68,7 +68,7 @@ final class MutualTls implements PeerSecurity {
       });
     } else {
       parameters.setEndpointIdentificationAlgorithm("HTTPS");
-      priority = remote.service().equals(TcpNetwork.PRIORITY_SERVICE);
+      priority = remote.service().startsWith(TcpNetwork.PRIORITY_PREFIX);
       parameters.setApplicationProtocols(
           Stream.concat(
                   priority ? Stream.of(PRIORITY_PROTOCOL) : Stream.empty(),

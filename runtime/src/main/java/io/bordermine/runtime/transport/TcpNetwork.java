@@ -40,8 +40,10 @@ import org.jspecify.annotations.Nullable;
 public final class TcpNetwork implements Network, AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 256 << 20;
 
-  /** The service of consensus, whose TLS handshakes do not wait for those of other services. */
-  public static final String PRIORITY_SERVICE = "coordinator-state";
+  /**
+   * Marks the services among coordinators, whose TLS handshakes do not wait for those of others.
+   */
+  public static final String PRIORITY_PREFIX = "coordinator-";
 
   private static final int CONNECT_TIMEOUT_MILLIS = 4000;
 

@@ -229,9 +229,10 @@ final class MutualTlsTest {
     return new Credentials(directory.resolve(id), id);
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"coordinator-state", "coordinator-replies"})
   @Timeout(60)
-  void priorityHandshakeDoesNotWaitForOthers() throws Exception {
+  void priorityHandshakeDoesNotWaitForOthers(String service) throws Exception {
     TcpNetwork server = fixture.createNetwork(coordinator);
     int port = fixture.startListening(server).port();
     var release = new CompletableFuture<Boolean>();
@@ -241,10 +242,9 @@ final class MutualTlsTest {
           network.getHandshakeThreads().getExecutor(false).execute(release::join);
         }
       }
-      var consensus = new Address(address.host(), port, TcpNetwork.PRIORITY_SERVICE);
+      var peer = new Address(address.host(), port, service);
       // The reason arrives only after a complete handshake.
-      assertContains(
-          "no listener", fixture.openConnection(siteNetwork, consensus).takeCloseReason());
+      assertContains("no listener", fixture.openConnection(siteNetwork, peer).takeCloseReason());
     } finally {
       release.complete(true);
     }

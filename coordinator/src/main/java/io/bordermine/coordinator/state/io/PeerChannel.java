@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to one other coordinator, over a connection that reopens on demand. */
 public final class PeerChannel implements AutoCloseable {
-  public static final String RAFT_SERVICE = TcpNetwork.PRIORITY_SERVICE;
+  public static final String RAFT_SERVICE = TcpNetwork.PRIORITY_PREFIX + "state";
   private static final String ROLE = "coordinator";
 
   /** Larger messages are flow-controlled, so that they build no queue in front of the polls. */
