@@ -113,7 +113,7 @@ class CoordinatorRestartTest extends SimulatedClusterTest {
     startWithAbsentSite(Shape.createFlat(SITE_COUNT), LARGE_SEGMENT_BYTES);
     SimulatedNode machine = cluster.getLeader().machine;
     machine.setMaxWorkerDelay(Duration.ofSeconds(2));
-    commitBatches(700, Duration.ofMillis(100));
+    commitBatches(2100, Duration.ofMillis(25));
     long storedBytes = machine.getDisk().countStoredBytes();
     machine.crash();
     machine.setMaxWorkerDelay(Duration.ofMillis(1));

@@ -29,10 +29,10 @@ final class CheckpointWriter {
   private static final int PAUSE_RATIO = 50;
 
   /**
-   * A backlog of this multiple of the checkpoint's size does not wait for that pause. It bounds the
-   * time of a restart, and a burst of replies pays for its own checkpoints.
+   * A backlog of this multiple of the checkpoint's size does not wait for that pause. Replaying it
+   * takes about as long as loading the plan and the checkpoint.
    */
-  private static final int MAX_BACKLOG_RATIO = 4;
+  private static final int MAX_BACKLOG_RATIO = 10;
 
   /** A new leader needs its cores for the queries that have waited for it. */
   private static final int TAKEOVER_INTERVAL_COUNT = 6;
