@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The order, the class and the copy of the requests of a small and a deep tier to one site. */
@@ -160,6 +161,41 @@ class TierUrgencyTest extends SimulatedClusterTest {
     assertFalse(deep.hasEnded());
     cluster.simulation.waitUntil(deep::hasEnded, Duration.ofSeconds(3));
     assertEquals(4300, deep.getCounts().get("jam tea"));
+  }
+
+  @Test
+  void refreshForTheStartOfAnExpiryIsReplacedByOneForAllOfIt() {
+    startTiers(Shape.createFlat(2));
+    List<String> batches =
+        List.of(client.insertBatch(0, "9x rye"), client.insertBatch(0, BULK_LOAD));
+    client.queryCounts(DEEP_SUPPORT);
+    long pollId = listDeepRequestsFrom(0).getLast().request().getId();
+    dropsReply = sent -> sent.request().getId() == pollId;
+    for (String batch : batches) {
+      client.expireBatch(0, batch);
+      cluster.simulation.runFor(Duration.ofMillis(500));
+    }
+    AnswerStream deep = sendDeepQuery();
+    cluster.simulation.waitUntil(deep::hasEnded, Duration.ofSeconds(1));
+    assertTrue(cancelledIds.contains(pollId));
+    assertEquals(4000, deep.getCounts().get("jam tea"));
+  }
+
+  @Test
+  void endlessExpiriesRestartARefreshOnlyForSomeSeconds() {
+    startTiers(Shape.createFlat(2));
+    List<String> batches =
+        Stream.generate(() -> client.insertBatch(0, BULK_LOAD)).limit(16).toList();
+    client.queryCounts(DEEP_SUPPORT);
+    dropsReply = SentRequest::isDeep;
+    int cancelledCount = 0;
+    for (int index = 0; index < batches.size(); index++) {
+      cancelledCount = index == 10 ? cancelledIds.size() : cancelledCount;
+      client.expireBatch(0, batches.get(index));
+      runSeconds(1);
+    }
+    assertTrue(cancelledCount >= 3, cancelledCount + " cancellations");
+    assertEquals(cancelledCount, cancelledIds.size());
   }
 
   @Test

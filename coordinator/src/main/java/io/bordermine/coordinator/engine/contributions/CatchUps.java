@@ -18,6 +18,9 @@ final class CatchUps {
   private final EngineContext context;
   private final Map<Site, Long> holdStartNanosBySite = new HashMap<>();
 
+  /** The first restart of each site's refresh since its last reply. */
+  private final Map<Site, Long> restartNanosBySite = new HashMap<>();
+
   /** The sites whose catch-up is requested or unapplied. */
   private final Set<Site> startedSites = new HashSet<>();
 
@@ -58,7 +61,23 @@ final class CatchUps {
     }
   }
 
-  /** Records that the advance of {@code site} has been applied or abandoned. */
+  /** Records a restart, or returns false if the first one was more than {@code period} ago. */
+  boolean restartSite(Site site, Duration period) {
+    return !context.hasElapsed(
+        restartNanosBySite.computeIfAbsent(site, _ -> context.nanoTime()), period);
+  }
+
+  boolean isRestarted(Site site) {
+    return restartNanosBySite.containsKey(site);
+  }
+
+  /** Records that a reply of {@code site} has been applied. */
+  void recordReply(Site site) {
+    restartNanosBySite.remove(site);
+    recordEnd(site);
+  }
+
+  /** Records that the advance of {@code site} has ended, with or without a reply. */
   void recordEnd(Site site) {
     startedSites.remove(site);
   }
@@ -66,6 +85,7 @@ final class CatchUps {
   /** Records that {@code site} cannot count, or is no longer a member. */
   void recordAbsence(Site site) {
     holdStartNanosBySite.remove(site);
+    restartNanosBySite.remove(site);
     followedSites.remove(site);
   }
 }

@@ -54,6 +54,9 @@ public final class SiteAdvancer {
   /** After an outage, the copies of a site reconnect within this time of each other. */
   private static final Duration PREFERRED_COPY_TIMEOUT = Duration.ofMillis(1200);
 
+  /** A refresh is restarted only this long after its start, and after its first restart. */
+  private static final Duration RESTART_PERIOD = Duration.ofSeconds(5);
+
   /** A large plan's reply has 256 KB from about the baskets of a bulk load divided by this. */
   private static final int LONG_REFRESH_DIVISOR = 10;
 
@@ -76,9 +79,6 @@ public final class SiteAdvancer {
    * The long polls of the sites without a known commit. Such a poll becomes an advance with one.
    */
   private final Map<Site, Advance> longPolls = new LinkedHashMap<>();
-
-  /** The sites whose long poll has met a bulk change since the last {@link #advanceSites}. */
-  private final Set<Site> bulkPollSites = new LinkedHashSet<>();
 
   private final HeldReplies heldReplies;
   private final Set<Site> unappliedSites = new HashSet<>();
@@ -122,19 +122,31 @@ public final class SiteAdvancer {
   /** The sites that one call asks. */
   private record CallKey(PlanVersion base, RefreshSize size) {}
 
-  /** {@code position} is null for a long poll, whose reply names it. */
+  /**
+   * {@code position} is null for a long poll, whose reply names it. {@code expiredBaskets} is that
+   * of the position, as far as it is known.
+   */
   private record Advance(
       Call call,
       boolean isRefresh,
       boolean isBulk,
       PlanVersion version,
       @Nullable VerifiedPosition position,
+      long expiredBaskets,
       Optional<StoredForecast> forecast,
       long expectedBytes,
       long startNanos) {
     Advance restartAt(long nanos) {
       return new Advance(
-          call, isRefresh, isBulk, version, position, forecast, expectedBytes, nanos);
+          call,
+          isRefresh,
+          isBulk,
+          version,
+          position,
+          expiredBaskets,
+          forecast,
+          expectedBytes,
+          nanos);
     }
   }
 
@@ -221,6 +233,8 @@ public final class SiteAdvancer {
       catchUps.recordAbsence(site);
     } else if (longPolls.containsKey(site)) {
       updateLongPoll(site, contribution.state().position());
+    } else if (isOvertakenByExpiry(site) && catchUps.restartSite(site, RESTART_PERIOD)) {
+      abandonAdvance(site);
     }
     if (contribution == null) {
       copies.removeSite(site);
@@ -245,6 +259,20 @@ public final class SiteAdvancer {
     }
   }
 
+  /**
+   * An expiry may consist of many commits. A large plan's reply for a part of them has about as
+   * many bytes as that for all, so a refresh that has just begun is requested again.
+   */
+  private boolean isOvertakenByExpiry(Site site) {
+    Advance advance = advances.get(site);
+    return advance != null
+        && advance.isRefresh()
+        && isLarge()
+        && !context.hasElapsed(advance.startNanos(), RESTART_PERIOD)
+        && site.getVerifiedPosition().expiredBaskets() - advance.expiredBaskets()
+            > context.tuning().bulkChangeCount();
+  }
+
   /** Returns whether answers need nothing from the reply of {@code site} to a step. */
   private boolean canAnswerWithoutStep(Site site) {
     SiteState counted = counts.getContribution(site).getSummedState();
@@ -262,13 +290,14 @@ public final class SiteAdvancer {
     boolean needsNewRequest = lacksForecast || copies.replaceRestartedCopy(site);
     boolean isBulk = isBulkRange(from, to);
     RefreshSize size = estimateRefreshSize(from, to, forecast);
-    if (size == RefreshSize.BULK && isThrottled()) {
+    if (size == RefreshSize.BULK && (isLarge() || isThrottled())) {
+      // The poll has not waited for the smaller tiers, and may end at an unverified position.
       abandonAdvance(site);
     } else if (to.sequence() > from.sequence() && !needsNewRequest) {
 
       poll.call().expectReply(requests.getRefreshRouting(size));
       if (size == RefreshSize.BULK) {
-        bulkPollSites.add(site);
+        catchUps.recordRequest(site, true);
         reserveLogSpace(site, from, to);
       }
       longPolls.remove(site);
@@ -280,6 +309,7 @@ public final class SiteAdvancer {
               isBulk,
               poll.version(),
               null,
+              to.expiredBaskets(),
               poll.forecast(),
               0,
               context.nanoTime()));
@@ -320,7 +350,7 @@ public final class SiteAdvancer {
         SiteRange.newBuilder().setForecastId(getForecastId(forecast)));
     longPolls.put(
         site,
-        new Advance(call, true, false, from.version(), null, forecast, 0, context.nanoTime()));
+        new Advance(call, true, false, from.version(), null, 0, forecast, 0, context.nanoTime()));
     call.startLongPoll();
     return true;
   }
@@ -367,7 +397,6 @@ public final class SiteAdvancer {
     holdsCut = orders.holdsCut();
     updatePriorities(orders.stepPriority(), orders.refreshPriority());
     pacer.setEnabled(refreshPriority == Priority.BACKGROUND && !orders.isRequested());
-    orderBulkPolls(orders);
     sortOutdatedSites();
     Map<CallKey, Call> calls = new LinkedHashMap<>();
     for (Iterator<Site> sites = outdatedSites.iterator(); sites.hasNext() && hasMemoryForStep(); ) {
@@ -383,22 +412,6 @@ public final class SiteAdvancer {
       }
     }
     calls.values().forEach(Call::start);
-  }
-
-  /** A site starts all its long polls at once, so those of the larger tiers are withdrawn. */
-  private void orderBulkPolls(Orders orders) {
-    for (Site site : bulkPollSites) {
-      if (!advances.containsKey(site)) {
-        continue;
-      }
-      if (orders.isBusyForSmallerTier().test(site)) {
-        abandonAdvance(site);
-        updateSite(site);
-      } else {
-        catchUps.recordRequest(site, true);
-      }
-    }
-    bulkPollSites.clear();
   }
 
   /** If not all replies fit in memory at once, a slow link must not also start last. */
@@ -450,7 +463,9 @@ public final class SiteAdvancer {
     var forecast = forecasts.findForecast(site, from.position(), to.getPosition());
     RefreshSize size = estimateRefreshSize(from.position(), to.getPosition(), forecast);
     boolean isLongCatchUp =
-        size == RefreshSize.BULK || from.version().isBefore(counts.getSettled());
+        size == RefreshSize.BULK
+            || from.version().isBefore(counts.getSettled())
+            || catchUps.isRestarted(site);
     if ((isLongCatchUp || (isDeep() && !catchUps.isFollowed(site)))
         && (awaitsPreferredCopy(site)
             || (orders.isBusyForSmallerTier().test(site)
@@ -475,7 +490,15 @@ public final class SiteAdvancer {
     advances.put(
         site,
         new Advance(
-            call, isRefresh, isBulk, newest, to, forecast, expectedBytes, context.nanoTime()));
+            call,
+            isRefresh,
+            isBulk,
+            newest,
+            to,
+            to.getPosition().expiredBaskets(),
+            forecast,
+            expectedBytes,
+            context.nanoTime()));
     return true;
   }
 
@@ -591,7 +614,7 @@ public final class SiteAdvancer {
               requestId, site.getName(), version.size(), !from.version().equals(version));
           pendingBytes -= expectedBytes;
           unappliedSites.remove(site);
-          catchUps.recordEnd(site);
+          catchUps.recordReply(site);
           updateSite(site);
         },
         _ -> {});
