@@ -53,7 +53,8 @@ final class SwitchedNetwork implements Network {
     return connection;
   }
 
-  private static final class FailedConnection implements Connection {
+  /** Discards what is sent. */
+  static class FailedConnection implements Connection {
     @Override
     public void send(byte[] message) {}
 
