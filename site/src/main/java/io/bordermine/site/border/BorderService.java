@@ -31,18 +31,13 @@ public final class BorderService {
   /** Commits and listings of the active plans within this delay share one maintenance pass. */
   private static final Duration MAINTENANCE_DELAY = Duration.ofMillis(500);
 
-  /** A day's batches may expire in several commits, but its forecast serves only all of them. */
-  private static final Duration BULK_EXPIRY_DELAY = Duration.ofMillis(100);
-
-  private static final int MIN_BULK_EXPIRY_BASKETS = 10_000;
-
   private final NodeRuntime runtime;
   private final Settings settings;
   private final CommittedLog log;
   private final BorderMetrics metrics;
   private final Uplink uplink;
   private final RequestTracker requests;
-  private final LongPolls polls = new LongPolls();
+  private final LongPolls polls;
   private volatile TaskRunner runner;
 
   /** The link on which a leading coordinator was last heard. */
@@ -75,6 +70,7 @@ public final class BorderService {
     this.runtime = runtime;
     this.settings = settings;
     this.log = log;
+    polls = new LongPolls(runtime.loop());
     metrics = new BorderMetrics(meters, settings.site());
     uplink = new Uplink(runtime, settings.parents(), new UplinkListener());
     requests = new RequestTracker(runtime, settings.site(), settings.shared(), metrics);
@@ -151,12 +147,9 @@ public final class BorderService {
       // Recovery may replace operations that a running task is about to read.
       requests.refuseAll(createUnavailableRefusal());
     }
+    polls.recordExpiry(observedPosition.expiredBaskets() - expiredBaskets);
     // A request may change the log's state, so it must not run inside this notification.
-    if (observedPosition.expiredBaskets() - expiredBaskets > MIN_BULK_EXPIRY_BASKETS) {
-      runtime.loop().schedule(BULK_EXPIRY_DELAY, this::resumePolls);
-    } else {
-      runtime.loop().execute(this::resumePolls);
-    }
+    runtime.loop().execute(this::resumePolls);
     scheduleMaintenance();
     if (!heartbeatScheduled) {
       heartbeatScheduled = true;
@@ -165,7 +158,10 @@ public final class BorderService {
   }
 
   private void resumePolls() {
-    if (!closed) {
+    Duration holdTime = polls.getHoldTime();
+    if (holdTime.isPositive()) {
+      runtime.loop().schedule(holdTime, this::resumePolls);
+    } else if (!closed) {
       polls.takePolls().forEach(poll -> handleRequest(poll.link(), poll.request()));
     }
   }
@@ -225,7 +221,8 @@ public final class BorderService {
       if (request.hasProbe()) {
         requests.sendReply(link, request, Reply.newBuilder().addRanges(range));
       } else if (request.getAdvance().getAwaitsCommit()
-          && range.getTo().getSequence() <= range.getFrom().getSequence()) {
+          && (range.getTo().getSequence() <= range.getFrom().getSequence()
+              || polls.getHoldTime().isPositive())) {
         polls.addPoll(link, request);
       } else {
         requests.startRequest(link, request, job -> runner.runTask(request, range, job));

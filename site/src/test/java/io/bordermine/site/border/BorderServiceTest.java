@@ -245,6 +245,37 @@ class BorderServiceTest {
   }
 
   @Test
+  void longPollCoversABurstOfExpiries() {
+    assertEquals(5, countExpiriesOfLongPoll(5));
+  }
+
+  @Test
+  void longPollIsAnsweredDuringALongBurstOfExpiries() {
+    assertTrue(countExpiriesOfLongPoll(30) < 15);
+  }
+
+  /** Expires a large batch every 80 ms, and returns how many of them the poll's reply covers. */
+  private long countExpiriesOfLongPoll(int batchCount) {
+    List<SitePosition> inserts =
+        IntStream.range(0, batchCount)
+            .mapToObj(_ -> log.insertBatch(nCopies(10_001, Set.of("a"))))
+            .toList();
+    SitePosition from = inserts.getLast();
+    coordinator.requestReply(coordinator.createExpansion(step, from));
+    Request.Builder poll = coordinator.createRefresh(step.plan(), from, SitePosition.ORIGIN);
+    poll.getAdvanceBuilder().setAwaitsCommit(true);
+    coordinator.sendRequest(poll);
+    for (SitePosition insert : inserts) {
+      coordinator.simulation.runFor(Duration.ofMillis(80));
+      log.expireBatch(insert.sequence());
+    }
+    coordinator.simulation.runFor(Duration.ofSeconds(5));
+    assertEquals(1, coordinator.outcomes.size());
+    return coordinator.outcomes.getFirst().getReply().getRanges(0).getTo().getSequence()
+        - from.sequence();
+  }
+
+  @Test
   void itemIdsAndCountsMayExceedSixteenBits() {
     List<String> names = IntStream.range(0, 70_000).mapToObj(item -> "i" + item).toList();
     SitePosition from = log.insertBatch(List.of(Set.copyOf(names), Set.of("i1", "i69999")));
