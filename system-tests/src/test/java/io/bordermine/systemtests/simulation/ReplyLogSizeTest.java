@@ -311,6 +311,30 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
     }
   }
 
+  /** Its disk holds one copy of the log, but not also the records that it had. */
+  @Test
+  void returningFollowerWithAShortDiskCatchesUp() {
+    startDay(Shape.createFlat(50).withThreeCoordinators(), 24 << 10);
+    expireOldestDay();
+    runCommits(3);
+    Coordinator follower =
+        cluster.coordinators.stream()
+            .filter(other -> other != cluster.getLeader())
+            .findFirst()
+            .orElseThrow();
+    follower.machine.crash();
+    runCommits(5);
+    SimulatedDisk disk = follower.machine.getDisk();
+    disk.setCapacityBytes(
+        (long) (1.25 * Math.max(disk.countStoredBytes(), getLeaderDisk().countStoredBytes())));
+    cluster.startIfStopped(follower.machine);
+    cluster.simulation.waitUntil(follower::isReady, Duration.ofSeconds(60));
+    disk.setCapacityBytes(100 * initialBytes);
+    cluster.getLeader().machine.losePower();
+    runSeconds(5);
+    assertAbsentVectorsAreIntact();
+  }
+
   /** The manual asks for about 3.7 times the live bytes. */
   @Test
   void diskOfTheDocumentedSizePausesNoRefresh() {

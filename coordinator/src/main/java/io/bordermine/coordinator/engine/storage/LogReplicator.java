@@ -321,7 +321,7 @@ public final class LogReplicator {
       deletionBasis = source;
       rewindListener();
     }
-    BiPredicate<LogSegment, Integer> isDeleted = takeDeletions(own, source);
+    BiPredicate<LogSegment, Integer> isDeleted = selectDeletions(own, source);
     return log.submitWrite(
             () -> {
               for (LogSegment segment : divergent.reversed()) {
@@ -367,6 +367,19 @@ public final class LogReplicator {
     current = false;
     replaying = false;
     Optional.ofNullable(listener).ifPresent(Listener::onRewind);
+  }
+
+  /** On a full disk, the replacements fit only after all that the source has deleted is gone. */
+  private BiPredicate<LogSegment, Integer> selectDeletions(Segments own, Segments source) {
+    BiPredicate<LogSegment, Integer> isReplaced = takeDeletions(own, source);
+    BiPredicate<LogSegment, Integer> isObsolete =
+        (segment, part) ->
+            segment.getEnd() < own.getEnd() && Segments.getSize(source.getCopy(segment), part) == 0;
+    if (log.files.getSpareBytes() >= 0 || own.hasPart(isReplaced) || !own.hasPart(isObsolete)) {
+      return isReplaced;
+    }
+    rewindListener();
+    return isObsolete;
   }
 
   /** A file is deleted when the records that replace it are here, and nothing reads it any more. */
