@@ -105,6 +105,55 @@ class LaunchTest extends SimulatedClusterTest {
     assertEquals(pollCount + 3, cluster.sumCounter(POLLS));
   }
 
+  /** Builds a tier at 2% with the subsets of {@code bundles}. A site's capacity is 2^20. */
+  private void fillSiteCapacity(String bundles) {
+    startCluster(
+        new SimulatedCluster.Shape(
+            1,
+            0,
+            1,
+            56 << 20,
+            EngineSettings.create(false, 2_000_000, EngineSettings.DEFAULT_ALPHA)));
+    client.insertBatch(0, "12000x tea / 6000x jam / 3000x rye / " + bundles);
+    waitForTimedQuery();
+    runSeconds(5);
+  }
+
+  private void waitForTimedQuery() {
+    sendTimedQuery("2%");
+    cluster.simulation.waitUntil(() -> !waitsMillis.contains(-1L), SimulatedCluster.TIMEOUT);
+  }
+
+  @Test
+  void tierFarAboveTheSitesCapacityPredictsSupersets() {
+    fillSiteCapacity("600x " + createBundle(20) + " / 600x " + createBundle(18).replace('i', 's'));
+    client.insertBatch(0, "480x oil");
+    waitForTimedQuery();
+    runSeconds(5);
+    long stepCount = cluster.sumCounter(STEPS);
+
+    for (int second = 0; second < 30; second++) {
+      client.insertBatch(0, "40x oil tea / 20x oil jam / 10x oil rye");
+      waitForTimedQuery();
+      runSeconds(1);
+    }
+
+    assertEquals(stepCount + 1, cluster.sumCounter(STEPS));
+  }
+
+  /** Only the first pair is frequent. The idle time keeps both from being polled early. */
+  @Test
+  void tierAtTheSitesCapacityStillPollsAMargin() {
+    fillSiteCapacity("600x " + createBundle(20));
+    runSeconds(80);
+    long pollCount = cluster.sumCounter(POLLS);
+
+    client.insertBatch(0, "460x tea jam / 380x tea rye");
+    runSeconds(20);
+
+    assertEquals(pollCount + 2, cluster.sumCounter(POLLS));
+  }
+
   /** The item would reach the margin's trigger two seconds later, and the threshold with it. */
   @Test
   void newItemIsPolledEarlyAlthoughASiteHasJustJoined() {

@@ -331,7 +331,7 @@ public final class Growth {
                 SupersetPrediction.extendStep(snapshot, step, maxPlanSize),
                 trend,
                 Floor.toCount(goal.support(), snapshot.getLayout().basketCount()),
-                Math.min(maxPlanSize, goal.siteCapacity())),
+                maxPlanSize),
         (plan, delta) -> {
           // The sites count a new item's itemsets in their newest batches. Their refreshes wait for
           // even that scan, so it is prepared unless a query waits for it too.

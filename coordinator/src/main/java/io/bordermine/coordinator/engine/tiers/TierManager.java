@@ -73,6 +73,12 @@ public final class TierManager {
   /** A tier in service may always take a step of up to the large plan size divided by this. */
   private static final int SMALL_STEP_DIVISOR = 4;
 
+  /**
+   * Count-ahead may fill the sites' capacity, and a tier without room for a margin takes a step for
+   * each few itemsets. Above the least heap, a site accepts 5/4 of its capacity.
+   */
+  private static final double SERVING_CAPACITY_RATIO = 9.0 / 8;
+
   private final EngineContext context;
   private final SiteDirectory directory;
   private final RequestDispatcher dispatcher;
@@ -703,7 +709,8 @@ public final class TierManager {
     @Override
     public long getSiteCapacity(Tier tier) {
       int size = tier.getCounts().getSettled().size();
-      return observer.getSiteCapacity()
+      double ratio = tier.isServing() ? SERVING_CAPACITY_RATIO : 1;
+      return (long) (ratio * observer.getSiteCapacity())
           - views.stream().mapToLong(TierView::size).filter(other -> other < size / 2).sum();
     }
 
