@@ -3,6 +3,7 @@ package io.bordermine.cli.ingest;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -310,6 +311,51 @@ class FeedFilesTest extends FeedFixture {
       assertContains("sales.csv: done", runPass(feed, 0) + runPass(feed, 30));
     }
     assertBaskets("jam");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          site,date,item,receipt~a,2024-03-01,%s,  | 4711 4711      | done
+          site,date,item,receipt~a,2024-03-01,%s,  | 9 10 11 12     | done
+          site,date,item,receipt~a,2024-03-01,%s,  | f3a9 07bc 5d10 a2e4 | done
+          site,date,item,receipt~a,2024-03-01,%s,  | 98 99 10       | rejected
+          site,date,item,receipt~a,2024-03-01,%s,  | 20 21 299 30   | rejected
+          date,receipt,item,site~2024-03-01,%s,jam, | a a a         | done
+          date,receipt,item,site~2024-03-01,%s,jam, | ab a a a      | rejected
+          site,receipt,item,date~a,%s,jam,          | 2024/3/1 2024/3/1 2024/3/1 | done
+          site,receipt,item,date~a,%s,jam,          | 2024-03-01T10:14:59 2024-03-01T10:15 | done
+          """)
+  void earlierRowsShowThatTheLastKeyIsComplete(String template, String lastCells, String status)
+      throws IOException {
+    writeClusterFile(List.of(sites.getUrl()), "a", "ab");
+    int headerEnd = template.indexOf('~');
+    var text = new StringBuilder(template.substring(0, headerEnd));
+    for (String cell : lastCells.split(" ", -1)) {
+      text.append("\n" + template.substring(headerEnd + 1).formatted("x" + text.length()) + cell);
+    }
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("sales.csv", text.toString());
+      assertContains("sales.csv: " + status, loadFiles(feed));
+    }
+    if (status.equals("rejected")) {
+      assertContains(
+          "--complete-last-line",
+          Files.readString(directory.resolve("rejected/sales.csv.error.txt")));
+    }
+  }
+
+  @Test
+  void codeThatStartsLikeACurrencyIsNoReturn() throws IOException {
+    try (DirectoryFeed feed = openFeed("")) {
+      addFile("sales.csv", "site,date,receipt,item,Price Zone\na,2024-03-01,1,jam,FR-01\n");
+      assertContains("sales.csv: rejected", loadFiles(feed));
+    }
+    assertContains(
+        "may be a return", Files.readString(directory.resolve("rejected/sales.csv.error.txt")));
+    abort("known bug O904: the code is taken for a negative price");
   }
 
   @Test

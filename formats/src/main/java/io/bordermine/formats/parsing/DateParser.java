@@ -215,7 +215,7 @@ public final class DateParser {
 
   /**
    * Returns whether {@code text} is the start of another date, or lacks a final part that {@code
-   * previousText} has, such as a time or a zone.
+   * previousText} has, such as a time or a zone. Seconds change no date.
    */
   public static boolean mayContinue(String text, String previousText) {
     // Those of a day, or of a year.
@@ -223,7 +223,9 @@ public final class DateParser {
     String shape = DIGITS.matcher(text).replaceAll("0");
     String previousShape = DIGITS.matcher(previousText).replaceAll("0");
     return (previousShape.startsWith(shape)
-            && !previousShape.substring(shape.length()).matches("|[.,]0"))
+            && !previousShape
+                .substring(shape.length())
+                .matches(shape.endsWith(":0") ? "(:0)?([.,]0)?" : "|[.,]0"))
         || (findTimeIndex(text) == text.length()
             && parseCandidates(text + missingDigits).values().stream()
                 .anyMatch(date -> date.getYear() >= MIN_YEAR && date.getYear() <= MAX_YEAR));

@@ -4,7 +4,6 @@ import io.bordermine.formats.CellValues;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
-import io.bordermine.formats.parsing.DateParser;
 import io.bordermine.formats.parsing.TextRow;
 import io.bordermine.formats.schema.TableLayout;
 import io.bordermine.formats.validation.NonDataRowCheck;
@@ -32,7 +31,7 @@ final class CsvTable {
   private long totalCount;
   private final char separator;
   private @Nullable TextRow lastRow;
-  private @Nullable TextRow previousRow;
+  private final TrailingKeyCheck keyCheck;
 
   /** The width of the header, or of the shortest row before {@link #lastRow}. */
   private int minWidth;
@@ -51,6 +50,7 @@ final class CsvTable {
     layout = table.getLayout();
     normalizedHeader = table.getFileHeader().stream().map(ColumnRole::normalizeName).toList();
     minWidth = normalizedHeader.size();
+    keyCheck = new TrailingKeyCheck(layout, minWidth);
     boolean endsWithItems =
         settings.matrix() == null && Arrays.binarySearch(layout.itemColumns(), minWidth - 1) >= 0;
     widthCheck = endsWithItems ? null : new RowWidthCheck(minWidth);
@@ -68,7 +68,7 @@ final class CsvTable {
     if (lastRow != null) {
       minWidth = Math.min(minWidth, lastRow.cells().size());
       hasPadding |= lastRow.cells().getLast().isEmpty();
-      previousRow = lastRow;
+      keyCheck.addCompleteRow(lastRow);
       lastRow = null;
     }
     List<String> cells = row.cells();
@@ -136,20 +136,9 @@ final class CsvTable {
 
   /** Returns the last cell of the last row, if it may be the start of another receipt's key. */
   @Nullable TrailingKey findTrailingKey() {
-    if (lastRow == null || Objects.requireNonNullElse(settings.footerRows(), 0) > 0) {
-      return null;
-    }
-    int column = lastRow.cells().size() - 1;
-    String cell = lastRow.getCell(column);
-    boolean mayContinue =
-        column == layout.siteColumn()
-            || IntStream.of(layout.basketColumns()).anyMatch(index -> index == column)
-            || ((column == layout.dateColumn() || column == layout.timeColumn())
-                && DateParser.mayContinue(
-                    cell, previousRow == null ? "" : previousRow.getCell(column)));
-    return mayContinue
-        ? new TrailingKey(layout.header().get(column), column == layout.siteColumn() ? cell : null)
-        : null;
+    return lastRow == null || Objects.requireNonNullElse(settings.footerRows(), 0) > 0
+        ? null
+        : keyCheck.findTrailingKey(lastRow);
   }
 
   /** Throws for a labelled row that is complete, unless an option states that it is a sale. */
