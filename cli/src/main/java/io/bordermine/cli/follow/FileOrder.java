@@ -1,6 +1,7 @@
 package io.bordermine.cli.follow;
 
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The position of a file among the others. See journal/decisions/following-a-directory.md.
@@ -9,8 +10,10 @@ import java.time.Instant;
  * @param arrivalTime when the command first saw it, by the command's clock; equal for files that
  *     arrived together
  * @param origin the version to which those times belong
+ * @param ownOrder the times of the current version, if those of another one are inherited
  */
-public record FileOrder(Instant modifiedTime, Instant arrivalTime, Origin origin) {
+public record FileOrder(
+    Instant modifiedTime, Instant arrivalTime, Origin origin, @Nullable FileOrder ownOrder) {
   /** The version of a file that has set its position. */
   public enum Origin {
     OWN,
@@ -18,6 +21,19 @@ public record FileOrder(Instant modifiedTime, Instant arrivalTime, Origin origin
     BEFORE_GROWTH,
     /** A rejected file, of which this one may be a repair. */
     REJECTED_FILE
+  }
+
+  static FileOrder of(Instant modifiedTime, Instant arrivalTime) {
+    return new FileOrder(modifiedTime, arrivalTime, Origin.OWN, null);
+  }
+
+  /** Returns the latest position that the content of the current version may have. */
+  FileOrder findLatestOrder() {
+    return ownOrder == null ? this : ownOrder;
+  }
+
+  FileOrder withOwnOrder(FileOrder order) {
+    return new FileOrder(modifiedTime, arrivalTime, origin, order);
   }
 
   /** Returns the order time. No file was written after its arrival. */
@@ -52,6 +68,6 @@ public record FileOrder(Instant modifiedTime, Instant arrivalTime, Origin origin
     }
     // The rejected file may be moved back, and is older than its repair in any case.
     Instant time = modifiedTime.plusNanos(newOrigin == Origin.REJECTED_FILE ? 1 : 0);
-    return new FileOrder(time, arrivalTime, newOrigin);
+    return new FileOrder(time, arrivalTime, newOrigin, null);
   }
 }

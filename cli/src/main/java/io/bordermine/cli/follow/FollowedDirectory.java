@@ -139,7 +139,7 @@ public final class FollowedDirectory implements Closeable {
             .thenComparing(FileOrder::modifiedTime);
     return files.stream()
         .filter(file -> nowNanos - getArrival(file).nanos >= minAge.toNanos())
-        .map(file -> Map.entry(file, getOrder(file)))
+        .map(file -> Map.entry(file, getOrder(file).findLatestOrder()))
         .sorted(
             Map.Entry.<FileVersion, FileOrder>comparingByValue(loadOrder)
                 .thenComparing(entry -> entry.getKey().name().bytes()))
@@ -169,7 +169,7 @@ public final class FollowedDirectory implements Closeable {
         arrivalTime = arrivalTime.plusNanos(1);
       }
       lastChangeTime = entry.getValue();
-      var order = new FileOrder(entry.getKey().modifiedTime().toInstant(), arrivalTime, Origin.OWN);
+      var order = FileOrder.of(entry.getKey().modifiedTime().toInstant(), arrivalTime);
       seen.put(entry.getKey(), new Arrival(nowNanos, order));
     }
     arrivals = seen;
@@ -197,6 +197,7 @@ public final class FollowedDirectory implements Closeable {
                 ? streamRepairedOrders(fingerprint)
                 : earlierOrders.values().stream())
             .min(Comparator.comparing(FileOrder::getTime))
+            .map(inherited -> inherited.withOwnOrder(getArrival(file).order))
             .orElse(getArrival(file).order);
     Set<Long> voidKeys = new HashSet<>();
     for (String earlierId : earlierOrders.keySet()) {

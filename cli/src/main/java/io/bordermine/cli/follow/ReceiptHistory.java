@@ -39,9 +39,10 @@ public final class ReceiptHistory {
   /** The latest order time of a file whose keys have been deleted. */
   private Instant horizon = Instant.MIN;
 
-  private record Entry(FileOrder order, String id, Instant loadTime) {
+  /** {@code latestOrder} differs from {@code order} for a possible repair, which may be new. */
+  private record Entry(FileOrder order, FileOrder latestOrder, String id, Instant loadTime) {
     Instant orderTime() {
-      return order.getTime();
+      return Collections.max(List.of(order.getTime(), latestOrder.getTime()));
     }
 
     boolean belongsTo(FileName name, FileOrder position) {
@@ -51,8 +52,8 @@ public final class ReceiptHistory {
     }
 
     String formatFileName() {
-      return "%s_%s_%s%s"
-          .formatted(formatTime(order.modifiedTime()), formatTime(order.arrivalTime()), id, SUFFIX);
+      String latest = latestOrder.equals(order) ? "" : "_" + formatOrder(latestOrder);
+      return formatOrder(order) + "_" + id + latest + SUFFIX;
     }
   }
 
@@ -60,6 +61,14 @@ public final class ReceiptHistory {
   public interface KeyConsumer {
     /** {@code isOrderUncertain} is true if the file with {@code key} may be the older one. */
     void acceptKey(long key, boolean isOrderUncertain);
+  }
+
+  private static String formatOrder(FileOrder order) {
+    return formatTime(order.modifiedTime()) + "_" + formatTime(order.arrivalTime());
+  }
+
+  private static FileOrder parseOrder(String[] fields, int index) {
+    return FileOrder.of(parseTime(fields, index), parseTime(fields, index + 2));
   }
 
   private static String formatTime(Instant time) {
@@ -81,7 +90,8 @@ public final class ReceiptHistory {
       String[] fields = file.getFileName().toString().replace(SUFFIX, "").split("_", -1);
       entries.add(
           new Entry(
-              new FileOrder(parseTime(fields, 0), parseTime(fields, 2), FileOrder.Origin.OWN),
+              parseOrder(fields, 0),
+              parseOrder(fields, fields.length > 5 ? 5 : 0),
               fields[4],
               Files.getLastModifiedTime(file).toInstant()));
     }
@@ -110,7 +120,10 @@ public final class ReceiptHistory {
         }
       }
     }
-    var entry = new Entry(order, formatIdPrefix(name) + UUID.randomUUID(), Instant.now());
+    FileOrder latestOrder =
+        order.origin() == FileOrder.Origin.REJECTED_FILE ? order.findLatestOrder() : order;
+    var entry =
+        new Entry(order, latestOrder, formatIdPrefix(name) + UUID.randomUUID(), Instant.now());
     FileDisk.syncPath(partial);
     Files.move(partial, directory.resolve(entry.formatFileName()), StandardCopyOption.ATOMIC_MOVE);
     FileDisk.syncPath(directory);
@@ -145,12 +158,18 @@ public final class ReceiptHistory {
 
   private List<Entry> listNewerEntries(FileName name, FileOrder order) {
     return entries.stream()
-        .filter(entry -> entry.order.isAfter(order) || isOrderUncertain(order, entry.order))
+        .filter(entry -> entry.order.isAfter(order) || isOrderUncertain(order, entry))
         .filter(entry -> !entry.belongsTo(name, order))
         .toList();
   }
 
   /** A possible repair may be a new file, which would be newer than all others. */
+  private boolean isOrderUncertain(FileOrder order, Entry entry) {
+    return isOrderUncertain(order, entry.order)
+        || isOrderUncertain(order, entry.latestOrder)
+        || entry.order.isAfter(order) != entry.latestOrder.isAfter(order);
+  }
+
   private boolean isOrderUncertain(FileOrder order, FileOrder other) {
     return (order.origin() == FileOrder.Origin.REJECTED_FILE && !order.isAfter(other))
         || (!hasSynchronizedClocks && order.hasInvertedArrival(other));
@@ -170,7 +189,7 @@ public final class ReceiptHistory {
   private void readKeys(List<Entry> selected, FileOrder order, Map<String, KeyConsumer> consumers)
       throws IOException {
     for (Entry entry : selected) {
-      boolean isOrderUncertain = isOrderUncertain(order, entry.order);
+      boolean isOrderUncertain = isOrderUncertain(order, entry);
       Path file = directory.resolve(entry.formatFileName());
       try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
         for (int siteCount = input.readInt(); siteCount > 0; siteCount--) {

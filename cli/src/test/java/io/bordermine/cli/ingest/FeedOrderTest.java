@@ -275,6 +275,84 @@ class FeedOrderTest extends FeedFixture {
     assertBaskets("tea\ntea\njam");
   }
 
+  /** It may be a new file, so a later time than that of the rejected one does not suffice. */
+  @ParameterizedTest
+  @CsvSource({"20, rejected, tea", "40, done, jam"})
+  void onlyAFileAfterItsOwnTimeReplacesAPossibleRepair(int epochSecond, String status, String item)
+      throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", EXPORT + "unknown,2024-03-01,3,oat\n", 10);
+      loadFiles(feed);
+      addFile("second.csv", EXPORT, 30);
+      assertContains("second.csv: done", loadFiles(feed));
+    }
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("late.csv", CORRECTION, epochSecond);
+      assertContains("late.csv: " + status, loadFiles(feed));
+    }
+    assertBaskets(item + "\ntea");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctionWithAnInheritedPositionIsReportedAfterAnOutage(boolean isAppended)
+      throws Exception {
+    String firstRow = (isAppended ? "a" : "unknown") + ",2024-03-01,3,oat\n";
+    String rows = "a,2024-03-01,4,oat\na,2024-03-01,5,oat\n";
+    String correctedRow = "a,2024-03-01,1,jam\n";
+    try (var proxy = new InterceptingProxy(sites.getUrl())) {
+      connectTo(proxy.getUrl());
+      try (DirectoryFeed feed = openFeed(" --replace")) {
+        addFile("first.csv", HEADER + rows + firstRow);
+        loadFiles(feed);
+        proxy.setFailingRequests(ErrorCode.UNAVAILABLE, _ -> true);
+        addFile("export.csv", EXPORT);
+        assertContains("export.csv: waiting", loadFiles(feed));
+        if (isAppended) {
+          Files.writeString(directory.resolve("in/done/first.csv"), correctedRow, APPEND);
+          runPass(feed, 30);
+        } else {
+          addFile("second.csv", HEADER + rows + correctedRow);
+        }
+        assertContains(": waiting", loadFiles(feed));
+      }
+      proxy.setFailingRequests(ErrorCode.UNAVAILABLE, _ -> false);
+      try (DirectoryFeed feed = openFeed(" --replace")) {
+        String log = loadFiles(feed);
+        assertContains("export.csv: done", log);
+        assertContains("1 receipts stay as", log);
+      }
+    }
+  }
+
+  @Test
+  void secondReExportOfARejectedFileApplies() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("first.csv", EXPORT + "unknown,2024-03-01,3,oat\n");
+      addFile("second.csv", EXPORT + "a,2024-03-01,3,oat\n");
+      assertContains("second.csv: done", loadFiles(feed));
+      addFile("third.csv", EXPORT + "a,2024-03-01,3,jam\n");
+      assertContains("1 receipts stay as", loadFiles(feed));
+    }
+    abort("known bug O903: the correction is rejected as another possible repair");
+  }
+
+  @Test
+  void lateFileUndoesNoAppendedCorrection() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("corrections.csv", HEADER + "a,2024-03-01,3,oat\n", 10);
+      loadFiles(feed);
+      Files.writeString(
+          directory.resolve("in/done/corrections.csv"), "a,2024-03-01,1,jam\n", APPEND);
+      runPass(feed, 30);
+      assertContains("corrections.csv: done", loadFiles(feed));
+      addFile("export.csv", EXPORT, 20);
+      assertContains("export.csv: done", loadFiles(feed));
+    }
+    assertBaskets("oat\ntea\ntea");
+    abort("known bug L902: an appended receipt has the time of its file's first version");
+  }
+
   @Test
   void rejectedFileThatIsMovedBackUndoesNoCorrectionThatResemblesIt() throws IOException {
     try (var proxy = new InterceptingProxy(sites.getUrl())) {
