@@ -308,8 +308,8 @@ public final class TierPolicy {
         && parent.isPresent()
         && parent.get().size() > settings.tuning().largePlanSize()
         && parent.get().support() > TierView.MAX_SIMILAR_SUPPORT_RATIO * finalSupport
-        && (parent.get().awaitsStatistics()
-            || (refusals.wasTooLarge(demand) && cluster.history().awaitCurve(demand)))) {
+        && (parent.get().awaitsStatistics() || refusals.wasTooLarge(demand))
+        && cluster.history().awaitCurve(demand)) {
       actions.add(new TierAction.Refresh(parent.get().id()));
       return;
     }

@@ -344,6 +344,16 @@ class TierPolicyTest {
     assertEquals(new TierAction.Refresh(0), decideActions("0.00005%").getFirst());
   }
 
+  /** A late site may never count its backlog. */
+  @Test
+  void waitForCurrentStatisticsEndsWithABuild() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
+    changeLastTier(TierState.SERVING, false, BASKET_COUNT / 10, 0, null);
+    assertEquals(new TierAction.Refresh(0), decideActions("0.002%").getFirst());
+    nowNanos += Duration.ofSeconds(31).toNanos();
+    assertInstanceOf(TierAction.Fork.class, decideActions("0.002%").getFirst());
+  }
+
   /** O175. */
   @Test
   void mistypedThresholdWaitsUntilAnExpiryIsCounted() {
