@@ -25,7 +25,7 @@ public final class CatchUpBenchmark implements Callable<Integer> {
   /** Lets a standby derive all tiers, one after the other. */
   private static final int LISTING_COUNT = 6;
 
-  private enum Event {
+  enum Event {
     /** The standby has counted the backlog, and is asked for its refresh. */
     STANDBY_REFRESH,
     /** The same, after a step at the position before the backlog. */
