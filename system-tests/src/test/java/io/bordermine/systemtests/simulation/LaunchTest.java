@@ -106,7 +106,7 @@ class LaunchTest extends SimulatedClusterTest {
   }
 
   /** Builds a tier at 2% with the subsets of {@code bundles}. A site's capacity is 2^20. */
-  private void fillSiteCapacity(String bundles) {
+  private void buildTierWithBundles(String bundles) {
     startCluster(
         new SimulatedCluster.Shape(
             1,
@@ -126,7 +126,8 @@ class LaunchTest extends SimulatedClusterTest {
 
   @Test
   void tierFarAboveTheSitesCapacityPredictsSupersets() {
-    fillSiteCapacity("600x " + createBundle(20) + " / 600x " + createBundle(18).replace('i', 's'));
+    buildTierWithBundles(
+        "600x " + createBundle(20) + " / 600x " + createBundle(18).replace('i', 's'));
     client.insertBatch(0, "480x oil");
     waitForTimedQuery();
     runSeconds(5);
@@ -144,7 +145,7 @@ class LaunchTest extends SimulatedClusterTest {
   /** Only the first pair is frequent. The idle time keeps both from being polled early. */
   @Test
   void tierAtTheSitesCapacityStillPollsAMargin() {
-    fillSiteCapacity("600x " + createBundle(20));
+    buildTierWithBundles("600x " + createBundle(20));
     runSeconds(80);
     long pollCount = cluster.sumCounter(POLLS);
 
@@ -152,6 +153,20 @@ class LaunchTest extends SimulatedClusterTest {
     runSeconds(20);
 
     assertEquals(pollCount + 2, cluster.sumCounter(POLLS));
+  }
+
+  /** The new item ends at 85% of the threshold, which starts no step for the margin. */
+  @Test
+  void saleOfALargeBundleDoesNotEndTheEarlyPollsOfANewItem() {
+    buildTierWithBundles("600x " + createBundle(16));
+    long pollCount = cluster.sumCounter(POLLS);
+
+    for (int second = 0; second < 19; second++) {
+      client.insertBatch(0, "20x oil / 20x " + createBundle(16));
+      runSeconds(1);
+    }
+
+    assertEquals(pollCount + 1, cluster.sumCounter(POLLS));
   }
 
   /** The item would reach the margin's trigger two seconds later, and the threshold with it. */

@@ -46,6 +46,16 @@ final class EarlyPolls {
   private final LongArrayList joinKeys = new LongArrayList();
   private final LongArrayList joinBounds = new LongArrayList();
   private boolean due;
+  private boolean overflowed;
+
+  /** A sale of popular items can exceed the limit, which must not end the polls for new items. */
+  static EarlyPolls selectPolls(
+      CountSums sums, TierSnapshot snapshot, long minCount, ItemTrend trend) {
+    var all = new EarlyPolls(sums, snapshot, minCount, trend, 0);
+    return all.overflowed
+        ? new EarlyPolls(sums, snapshot, minCount, trend, trend.getFirstNewItem())
+        : all;
+  }
 
   /** Leaves out the itemsets whose rarest item has an id below {@code firstItem}. */
   EarlyPolls(CountSums sums, TierSnapshot snapshot, long minCount, ItemTrend trend, int firstItem) {
@@ -76,6 +86,7 @@ final class EarlyPolls {
       joinKeys.clear();
       joinBounds.clear();
       due = false;
+      overflowed = true;
     }
   }
 

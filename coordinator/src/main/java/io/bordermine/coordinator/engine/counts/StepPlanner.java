@@ -165,7 +165,7 @@ public final class StepPlanner {
     long reservedCount = layout.getPresentQuotaSum() + allowedWidth;
     // These bounds leave out the absent sites' widths, which use up the margin first.
     long requiredBound = minCount - allowedWidth;
-    EarlyPolls early = selectEarlyPolls(trend, 0);
+    EarlyPolls early = EarlyPolls.selectPolls(sums, snapshot, computeSupportCount(), trend);
     if (snapshot.getPollableBound() < computeTriggerBound()) {
 
       early.addPolls(joining.selectPolls(sums, layout, goal.support()));
@@ -189,9 +189,8 @@ public final class StepPlanner {
         : decision;
   }
 
-  private EarlyPolls selectEarlyPolls(ItemTrend trend, int firstItem) {
-    return new EarlyPolls(
-        sums, snapshot, Floor.toCount(goal.support(), basketCount), trend, firstItem);
+  private long computeSupportCount() {
+    return Floor.toCount(goal.support(), basketCount);
   }
 
   /**
@@ -210,7 +209,8 @@ public final class StepPlanner {
                 joins,
                 requiredBound,
                 requiredBound,
-                selectEarlyPolls(trend, trend.getFirstNewItem())))
+                new EarlyPolls(
+                    sums, snapshot, computeSupportCount(), trend, trend.getFirstNewItem())))
         .filter(decision -> decision instanceof Step step && trend.hasOnlyNewItemsets(plan, step));
   }
 

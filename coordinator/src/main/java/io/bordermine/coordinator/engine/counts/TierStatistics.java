@@ -28,7 +28,7 @@ public record TierStatistics(
             / StepPlanner.MAX_QUOTA_FRACTION
             / Math.max(1, layout.basketCount()),
         trend,
-        new EarlyPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), trend, 0)
+        EarlyPolls.selectPolls(sums, snapshot, Floor.toCount(support, layout.basketCount()), trend)
             .areDue(),
         layout.settled().size(),
         sums.getExcesses().countEntries(),
