@@ -7,5 +7,6 @@ The cause below was reproduced in the simulation; those runs have no trace that 
 A smaller tier had already published the site's file load or backlog, so the widening alone made it incomplete. Without the missed step, the same site would have lagged after 1.8 s (P10, P40).
 
 **Fix.** The test omits the uncounted inserts of the late sites that have counted anything. The answer names them as lagging, and its `unlistedUpperBound` says that it may be incomplete.
+Since then, [no late site delays a converged answer](../../decisions/late-sites.md), and that test of the listing is gone.
 
 **Test.** `LateSitesTest.lateSiteWithALoadMayLagAfterAStepThatItHasMissed`.

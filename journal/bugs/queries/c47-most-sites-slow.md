@@ -1,4 +1,4 @@
-# C47: a default query waits if most of its sites are slow (open)
+# C47: a default query waits if most of its sites are slow
 
 **Found by** seed 1194 of `QueryTerminationTest.everyQueryGetsThePromisedLastLine`, one of 300.
 
@@ -24,7 +24,11 @@ A wait is better than an answer that omits the writes of healthy sites.
 
 One of its tests also depended on timing: a fault that ended within a round of repeats left one site slow for 2.8 s more, which was rightly listed.
 
-**Limit and next step.** The query waits until at most half of its sites are late. If a silent one reaches its 10 s first, it gets bounds, and then `SITE_UNREACHABLE` at its timeout. The leader alone cannot do better. The next step is a second observer:
-sites would send heartbeats to a follower too, and a query would hold the silent majority only if that follower has not heard from them either. With one coordinator the wait would stay.
+**Fix.** The query sends a converged answer that names the late sites after 1.8 s, and then waits for the exact one ([late-sites.md](../../decisions/late-sites.md)). That answer is marked as approximate, so it is right whichever side has the fault.
+A leader that hears no site at all sends none.
 
-**Test.** `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` is expected to fail.
+**What remains.** The exact answer waits until at most half of the sites are late. The leader alone cannot do better; a second observer could, if sites sent heartbeats to a follower too.
+
+**Cost.** With `stopWhenConverged`, a query right after a long load at most sites ends with bounds at a cut before that load, unless it has `allowLag: none`.
+
+**Test.** `OutdatedCountsTest.twoSlowSitesOfThreeGiveAConvergedAndThenTheExactAnswer`. Its predecessor was expected to fail, and asked for an exact answer while both sites stayed slow.

@@ -13,7 +13,7 @@ Three rules took a large backlog for a healthy bulk load. The seeded property of
 | A `minCount` became a support by the verified baskets. The slow site's uncounted ones lowered it below the tier's, and the new build needed that site. | After 1.8 s the query also reads the tiers that cover it for the baskets that they have counted. |
 | A tier was discarded when its backlog exceeded twice its baskets, also if all of it was at the slow site. | The largest backlog of one site is left out, unless the cluster has only one. |
 
-Without the 8 s, a query right after a bulk load at a healthy site would usually omit that load.
+Without the 8 s, a query right after a bulk load at a healthy site would usually omit that load. At 600 sites they held every answer back, so [they are gone](../../decisions/late-sites.md).
 
 The second tier that covers a query is refreshed after 1.8 s. Before, its wait for the slow site began only when that of the first ended:
 20.2 s in all in seed 756.

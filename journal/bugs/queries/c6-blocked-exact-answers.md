@@ -31,8 +31,8 @@ last longer for a scoped tier without a covering tier of all sites, and for a ti
 it would take a refresh of every tier before each publication, so that the deepest tier would delay all answers.
 
 The same happens when `/v1/counts`, whose reply is small, names the latest sequence of a slow site. Holding the count request at the tier's
-cut would break its freshness, and an exact answer below the published cut would break monotonic cuts. The right answer wins: the query
-waits. `OutdatedCountsTest.cutOfAnotherAnswerDoesNotBlockTheExactAnswer` shows it, and is expected to fail.
+cut would break its freshness, and an exact answer below the published cut would break monotonic cuts. The right answer wins: the exact
+answer waits. `OutdatedCountsTest.cutOfAnotherAnswerGivesAConvergedAndThenTheExactAnswer` shows it.
 
 In that test no count of the published sequence ever reaches the tier, so every fix must give up something else:
 
@@ -44,7 +44,8 @@ In that test no count of the published sequence ever reaches the tier, so every 
 | Delay the other answer until every tier has counted | One slow site, or the deepest tier, delays answers that do not need its counts |
 
 With a site that is slow and not silent, the wait is that tier's one refresh. In a file load at 600 sites, that is the probable cause of [1.9 to 2.7 s](../../measurements/cold-limits.md#the-waits-in-counting-outside-the-launch) for one query of each short day.
-No option keeps all promises, so the next step is a decision and no fix: state it as a limit in the guarantees, or let a query opt into an exact answer below the published cut.
+No option keeps all promises, so the guarantees state this as a limit. After 1.8 s the query sends a converged answer that names the site, as it does if the site is off ([late-sites.md](../../decisions/late-sites.md)).
+The test asserts that, and the exact answer once the site has arrived. Its predecessor was expected to fail, and asked for an exact answer without any count of the published sequence.
 
 Cost: after an idle period the first approximate answer is older. Each change of a watched set costs a refresh. An oversized tier keeps
 its memory until it is rebuilt or evicted.
