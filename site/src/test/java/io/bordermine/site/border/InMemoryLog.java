@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A log whose operations commit at once, with injectable faults. */
@@ -45,6 +47,18 @@ final class InMemoryLog implements CommittedLog {
   SitePosition insertBatch(List<Set<String>> baskets) {
     batches.put(operations.size() + 1L, baskets);
     return appendOperation(operations.size() + 1L, baskets.size(), 0);
+  }
+
+  /** Each basket has three draws from the items {@code i0} to {@code i<itemCount - 1>}. */
+  SitePosition insertRandomBatch(int basketCount, int itemCount, RandomGenerator random) {
+    return insertBatch(
+        Stream.generate(() ->
+                random
+                    .ints(3, 0, itemCount)
+                    .mapToObj(item -> "i" + item)
+                    .collect(Collectors.toSet()))
+            .limit(basketCount)
+            .toList());
   }
 
   SitePosition expireBatch(long insertSequence) {

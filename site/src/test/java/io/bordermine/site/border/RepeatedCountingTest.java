@@ -15,10 +15,8 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Steps, expiries and reconnections count no basket twice. All 435 pairs are implicit. */
@@ -295,14 +293,7 @@ class RepeatedCountingTest {
   }
 
   private SitePosition insertBatch() {
-    return log.insertBatch(
-        Stream.generate(() ->
-                random
-                    .ints(3, 0, ITEM_COUNT)
-                    .mapToObj(item -> "i" + item)
-                    .collect(Collectors.toSet()))
-            .limit(BATCH_SIZE)
-            .toList());
+    return log.insertRandomBatch(BATCH_SIZE, ITEM_COUNT, random);
   }
 
   private long getUpdatedBaskets() {

@@ -34,7 +34,6 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the tasks on a chain of plan versions cost a copy. All 435 pairs are implicit. */
@@ -402,14 +401,7 @@ class TierLifecycleTest {
   }
 
   private SitePosition insertBatch(int basketCount) {
-    return log.insertBatch(
-        Stream.generate(() ->
-                random
-                    .ints(3, 0, ITEM_COUNT)
-                    .mapToObj(item -> "i" + item)
-                    .collect(Collectors.toSet()))
-            .limit(basketCount)
-            .toList());
+    return log.insertRandomBatch(basketCount, ITEM_COUNT, random);
   }
 
   private double getCountBytes() {
