@@ -107,4 +107,5 @@ the first to the last of them did not change (24 to 28 s). The small step took 9
 - A step of the deepest tier still reads the whole window at both copies: 0.3 s, and 0.1 ms for each itemset.
 - An added site and a new spare count every tier from nothing, about 22 s for 7.5M baskets. The copies of a site share no scan; sending a
   checkpoint to the standby would halve count-ahead's CPU time.
-- A quota that falls by an eighth still causes a background recount, which a deeper tier could also serve.
+- A support that falls by an eighth still causes a background recount, which a deeper tier could also serve. For a shrinking window, see
+  [repeated-counting.md](repeated-counting.md).
