@@ -132,7 +132,7 @@ when it has arrived, or after 30 s. A recount runs on as `TierTightening`, and t
 | All changes | 35 | 0 | 208,000 | 483M | 28M | 20M | 48M |
 
 In the script with six steps, the standby restored 6 checkpoints and now none. Wrong guess: that a launch starts recounts. This one started none after the first builds, so
-the gain of finishing a recount shows only in a unit test, as one recount instead of two. Forecasts were not repeated either: each large tier had one.
+the gain of finishing a recount shows only in a unit test, as one recount instead of two. Forecasts were not repeated either: across a restart and a return in `measure-recovery`, each large tier had one.
 
 ## After a power loss
 
@@ -143,11 +143,11 @@ the tiers followed 0.1, 5.9 and 9.2 s later. There is no such run of a05a61e1.
 ## Tests
 
 `RepeatedCountingTest` has a case for each change except the omission, which changes no count, and each was seen to fail with its change switched off. `BorderPropertyTest`
-has a new scenario in which held scans overlap steps, bulk expiries, lost replies and outages. A third of the seeded cluster simulations hold expired batches.
+has a new scenario in which held scans overlap steps, bulk expiries, lost replies and outages. `ExpiryHoldTest`, `LogStoreTest` and `ErasureTest` cover the hold and its ends, and a third of the seeded cluster simulations have it.
 
 ## Left
 
-- Each step of the deepest tier reads the window at both copies, 0.2 to 0.3 s even for a few itemsets. That is over 80% of a launch's scanned baskets. The standby took 51 steps
+- Each step of the deepest tier reads the window at both copies, 0.2 to 0.3 s even for a few itemsets. `expansion` scans are 80% of that launch's scanned baskets. The standby took 51 steps
   against 64; one in 10 s would save most of them, and cost a takeover that step.
 - The copies of a site share no scan, so an expiry is counted twice.
 - A checkpoint does not store how much of its watermark is from omissions, so a restarted copy recounts later than it should.

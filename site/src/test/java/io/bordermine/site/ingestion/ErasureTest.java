@@ -383,6 +383,21 @@ class ErasureTest {
   }
 
   @Test
+  void erasureRemovesThePayloadsThatAnExpiryHoldKeeps() throws IOException {
+    site =
+        SimulatedSite.startPair(1, 0, SimulatedSite.SMALL_LOG.withExpiryHold(Duration.ofDays(1)));
+    loader = new LoadingSite(site);
+    loader.writeBatch("first?date=2026-03-02", "1=tea", "7=secret");
+    loader.writeBatch("second?date=2026-03-02", "2=jam");
+    site.expireBatch("first");
+    eraseReceipt("7", false);
+    for (SimulatedSite.Node copy : List.of(site.primary, site.replica)) {
+      site.waitUntil(() -> !copy.getLog().hasErasedItems());
+      assertFalse(copy.getLog().getIndex().hasPayload(1));
+    }
+  }
+
+  @Test
   void erasureOutlivesTheRecordsAroundIt() throws IOException {
     site =
         SimulatedSite.startPair(1, 0, new LogSettings(4096, 1024, 2048, Duration.ofSeconds(10), 4));
