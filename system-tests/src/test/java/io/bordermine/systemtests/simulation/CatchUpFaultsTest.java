@@ -31,7 +31,11 @@ class CatchUpFaultsTest {
             .withUsualThreshold(Threshold.parseSupport("30%"))
             .withTuning(
                 SimulatedTuning.createEngineTuning(
-                    1L << 30, random.nextInt(2, 16), random.nextInt(10, 40), 1 << 14));
+                    1L << 30,
+                    random.nextInt(2, 16),
+                    random.nextInt(10, 40),
+                    1 << 14,
+                    Duration.ofSeconds(random.nextInt(12))));
     var cluster =
         new SimulatedCluster(
             seed, Shape.drawRandom(random, SITE_COUNT, 100_000).withEngine(engine));

@@ -31,6 +31,16 @@ final class SimulatedTuning {
 
   static EngineTuning createEngineTuning(
       long memoryBytes, int largePlanSize, int bulkChangeCount, int logSegmentBytes) {
+    return createEngineTuning(
+        memoryBytes, largePlanSize, bulkChangeCount, logSegmentBytes, Duration.ZERO);
+  }
+
+  static EngineTuning createEngineTuning(
+      long memoryBytes,
+      int largePlanSize,
+      int bulkChangeCount,
+      int logSegmentBytes,
+      Duration minRefreshPause) {
     return new EngineTuning(
         memoryBytes,
         largePlanSize,
@@ -44,6 +54,7 @@ final class SimulatedTuning {
         Duration.ofHours(2),
         Duration.ofSeconds(3),
         Duration.ofSeconds(10),
+        minRefreshPause,
         logSegmentBytes);
   }
 
@@ -88,6 +99,7 @@ final class SimulatedTuning {
                 /* unusedTierLifetime= */ Duration.ofSeconds(4L << random.nextInt(8)),
                 /* minStepTimeout= */ Duration.ofMillis(1L << random.nextInt(13)),
                 /* checkpointInterval= */ Duration.ofMillis(250L << random.nextInt(7)),
+                /* minRefreshPause= */ EngineTuning.DEFAULT.minRefreshPause(),
                 /* logSegmentBytes= */ 1 << random.nextInt(9, 17)));
   }
 }

@@ -50,7 +50,9 @@ class TierUrgencyTest extends SimulatedClusterTest {
         shape.withEngine(
             EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
                 .withUsualThreshold(Threshold.parseSupport(SMALL_SUPPORT))
-                .withTuning(SimulatedTuning.createEngineTuning(1L << 30, 20, 200, 1 << 20))));
+                .withTuning(
+                    SimulatedTuning.createEngineTuning(
+                        1L << 30, 20, 200, 1 << 20, Duration.ofSeconds(10)))));
     insertAtEverySite("2000x tea jam / 1000x rye / 100x " + createBundle(10));
     client.queryCounts(SMALL_SUPPORT);
     client.queryCounts(DEEP_SUPPORT);

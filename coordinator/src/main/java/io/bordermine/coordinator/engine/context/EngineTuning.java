@@ -21,6 +21,7 @@ import java.time.Duration;
  *     one
  * @param minStepTimeout the least time that a step waits for a reachable site
  * @param checkpointInterval the least time between two checkpoints of a tier's sums
+ * @param minRefreshPause the least time between two refreshes of a site for an unused deep tier
  * @param logSegmentBytes the largest size at which the reply log starts a new segment
  */
 public record EngineTuning(
@@ -36,6 +37,7 @@ public record EngineTuning(
     Duration unusedTierLifetime,
     Duration minStepTimeout,
     Duration checkpointInterval,
+    Duration minRefreshPause,
     int logSegmentBytes) {
   /** An idle coordinator and the decoding of one vector need this much, however small the heap. */
   private static final long MIN_RESERVED_HEAP_BYTES = 64 << 20;
@@ -62,6 +64,7 @@ public record EngineTuning(
         Duration.ofMinutes(2),
         Duration.ofHours(2),
         Duration.ofSeconds(3),
+        Duration.ofSeconds(10),
         Duration.ofSeconds(10),
         256 << 20);
   }

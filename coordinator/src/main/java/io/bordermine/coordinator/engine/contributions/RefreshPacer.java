@@ -15,9 +15,6 @@ import java.util.function.Consumer;
  * journal/decisions/tier-urgency.md.
  */
 final class RefreshPacer {
-  /** A pause lasts up to twice as long, so that the sites do not resume together. */
-  private static final Duration MIN_PAUSE = Duration.ofSeconds(10);
-
   private final EngineContext context;
   private final Consumer<Site> onResume;
   private final Map<Site, Cancellable> timersBySite = new LinkedHashMap<>();
@@ -30,7 +27,7 @@ final class RefreshPacer {
 
   /** Disabling ends all pauses. */
   void setEnabled(boolean enabled) {
-    isEnabled = enabled;
+    isEnabled = enabled && context.tuning().minRefreshPause().isPositive();
     if (!enabled && !timersBySite.isEmpty()) {
       List.copyOf(timersBySite.keySet()).forEach(this::resumeSite);
     }
@@ -38,8 +35,9 @@ final class RefreshPacer {
 
   void recordRefresh(Site site) {
     if (isEnabled && !isPaused(site)) {
-      Duration pause =
-          MIN_PAUSE.plusNanos(context.runtime().random().nextLong(MIN_PAUSE.toNanos()));
+      // The random part keeps the sites from resuming together.
+      Duration minPause = context.tuning().minRefreshPause();
+      Duration pause = minPause.plusNanos(context.runtime().random().nextLong(minPause.toNanos()));
       timersBySite.put(site, context.loop().schedule(pause, () -> resumeSite(site)));
     }
   }
