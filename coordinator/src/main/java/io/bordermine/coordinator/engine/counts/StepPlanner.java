@@ -358,6 +358,10 @@ public final class StepPlanner {
             || marginSize > Math.max(MIN_MARGIN_BUDGET, frequentCount + requiredSize - plan.size())
             || plan.size() + joins.size() > maxSizeWithMargin
             || goal.maxExpansions() == 0;
+    if (marginOmitted && snapshot.getPollableBound() < requiredBound && !early.areDue()) {
+      // Otherwise each decision would find a few more early polls, and the steps would never end.
+      return new Complete(minCount, basketCount);
+    }
     long minBound =
         marginOmitted ? requiredBound : Math.min(requiredBound, limitMargin(joins, marginBound));
     return createStep(joins, minBound, requiredBound, early);
