@@ -190,7 +190,7 @@ public final class FollowedDirectory implements Closeable {
     if (order != null && (!requireNonNull(progress).isMoved() || progress.refusal() != null)) {
       return order;
     }
-    var fingerprint = FileFingerprint.readFingerprint(file, moves.stateDirectory());
+    var fingerprint = FileFingerprint.readFingerprint(file, directory);
     Map<String, FileOrder> earlierOrders = findEarlierVersions(file);
     order =
         (earlierOrders.isEmpty()

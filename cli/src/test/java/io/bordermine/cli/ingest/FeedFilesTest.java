@@ -154,6 +154,9 @@ class FeedFilesTest extends FeedFixture {
   @ValueSource(strings = {HEADER, ROWS})
   void fileOfAnotherProgramInTheDoneDirectoryIsNotLoaded(String firstContent) throws IOException {
     try (DirectoryFeed feed = openFeed(" --replace")) {
+      // The state directory and its lock may be created within one tick of the kernel's clock.
+      Path state = directory.resolve("in/.bordermine");
+      Files.setLastModifiedTime(state, (FileTime) Files.getAttribute(state, "creationTime"));
       addFile("sales.csv", firstContent);
       loadFiles(feed);
       Files.delete(directory.resolve("in/done/sales.csv"));
