@@ -1,4 +1,4 @@
-# L900 to O904: follow-ups of the feed's rules for an uncertain order
+# L900 to W905: follow-ups of the feed's rules for an uncertain order
 
 **Found by** the independent test of [those rules](l772-uncertain-order.md), on real processes.
 
@@ -30,10 +30,12 @@ The `10` of a counter's `100` sorts before `98` and `99`, so it is still refused
 
 **Test.** Six cases of `FeedFilesTest.earlierRowsShowThatTheLastKeyIsComplete` failed before. The tests of pauses are unchanged.
 
-## L902: a late file undoes an appended correction (open)
+## L902: a late file undid an appended correction (fixed)
 
-A receipt that a file gains by growing keeps the file's first time. A file that was written before the growth, but arrives after its load, replaces that receipt in silence.
-`FeedOrderTest.lateFileUndoesNoAppendedCorrection` is expected to fail.
+A receipt that a file gained by growing kept the file's first time. A file that was written before the growth, but arrived after its load, replaced that receipt in silence.
+The history now stores both times for gained receipts, as for L900, and such a file is rejected with a count. `FeedOrderTest.lateFileUndoesNoAppendedCorrection` showed the loss before.
+
+`FollowModelTest` expected that replacement. It now gives a growth the time just after the newest file's, and allows a rejection for a gained receipt of a file from before that time.
 
 ## O903: a second re-export of a rejected file is rejected (open)
 
@@ -45,7 +47,12 @@ the correction in silence, so the refusal stays. `FeedOrderTest.secondReExportOf
 Since [W880](w880-currency-before-the-sign.md), `FR-01` in `Price Zone`, `R-100` in `Cost Center` and `Retail-2.0` in `Price List` are refused as possible returns in a table without quantities. The message names the option.
 A return that counts as a sale is worse, and no rule on the cell alone separates `R-100` from `R-5`. `FeedFilesTest.codeThatStartsLikeACurrencyIsNoReturn` is expected to fail.
 
+## W905: the first file of a new feed had no creation time (fixed)
+
+`FeedFilesTest.fileOfAnotherProgramInTheDoneDirectoryIsNotLoaded` failed once. The state directory showed whether the file system stores creation times, but it and its lock are often created within one tick: 245 of 300 in a loop.
+Another program's file that reused the first file's inode and start would then be loaded as its growth, which is the likely cause. The followed directory, which has changed since its creation, is now the probe. The test sets up the equal times, but fails without the fix only if the inode is reused, which did not happen in its one such run.
+
 ## The earlier model on the new rules
 
 The earlier `FollowModelTest` failed 3 of 8 seeds, for four files. Each had waited for a site and then grown. While it waited for the minimum age again, a late older file with one of its receipts loaded, so the newest file
-was rejected with a count. None failed in silence. The present model accepts that and loads the receipt manually, so it is weaker there. Both give an appended receipt its file's first time, and so cannot see L900 or L902.
+was rejected with a count. None failed in silence. The present model accepts that and loads the receipt manually, so it is weaker there. Both gave an appended receipt its file's first time, and so could not see L900 or L902.

@@ -39,7 +39,7 @@ public final class ReceiptHistory {
   /** The latest order time of a file whose keys have been deleted. */
   private Instant horizon = Instant.MIN;
 
-  /** {@code latestOrder} differs from {@code order} for a possible repair, which may be new. */
+  /** {@code latestOrder} differs from {@code order} for receipts that may be new. */
   private record Entry(FileOrder order, FileOrder latestOrder, String id, Instant loadTime) {
     Instant orderTime() {
       return Collections.max(List.of(order.getTime(), latestOrder.getTime()));
@@ -100,10 +100,14 @@ public final class ReceiptHistory {
     }
   }
 
-  /** Records that some sites have loaded their parts of a file. */
+  /**
+   * Records that some sites have loaded their parts of a file. {@code mayBeNew} is true if the
+   * receipts may have the times of the current version instead of the inherited ones.
+   */
   public <T> void addKeys(
       FileName name,
       FileOrder order,
+      boolean mayBeNew,
       Map<String, T> partsBySite,
       Function<T, LongCollection> keyReader)
       throws IOException {
@@ -120,8 +124,7 @@ public final class ReceiptHistory {
         }
       }
     }
-    FileOrder latestOrder =
-        order.origin() == FileOrder.Origin.REJECTED_FILE ? order.findLatestOrder() : order;
+    FileOrder latestOrder = mayBeNew ? order.findLatestOrder() : order;
     var entry =
         new Entry(order, latestOrder, formatIdPrefix(name) + UUID.randomUUID(), Instant.now());
     FileDisk.syncPath(partial);

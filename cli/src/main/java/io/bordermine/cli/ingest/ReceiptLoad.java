@@ -36,6 +36,9 @@ final class ReceiptLoad extends SiteLoad {
   /** Those of them for which the order of the two files is uncertain. */
   private final BitSet uncertain = new BitSet();
 
+  /** The baskets whose receipts a shorter version of the file had too. */
+  final BitSet earlierBaskets = new BitSet();
+
   /** The dry runs of the superseded baskets that the site has, and that are therefore not sent. */
   private final List<Map.Entry<Partition, WriteReply>> supersededReplies = new ArrayList<>();
 

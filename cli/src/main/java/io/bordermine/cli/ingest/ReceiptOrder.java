@@ -66,7 +66,7 @@ record ReceiptOrder(
       loads.forEach((site, load) -> {
         Long2IntMap baskets = indexBaskets(load);
         // The position of a grown file is that of only the receipts that it had before.
-        var earlierBaskets = new BitSet();
+        BitSet earlierBaskets = load.earlierBaskets;
         ReceiptHistory.KeyConsumer markEarlier =
             (key, _) -> {
               if (baskets.containsKey(key)) {
@@ -179,16 +179,22 @@ record ReceiptOrder(
         recorded.put(UNLOADED_PREFIX + site, load);
       }
     });
-    if (!recorded.isEmpty()) {
-      history.addKeys(name, order, recorded, this::listRecordedKeys);
+    if (recorded.isEmpty()) {
+      return;
+    }
+    history.addKeys(name, order, true, recorded, load -> listRecordedKeys(load, false));
+    if (hasGrown()) {
+      history.addKeys(name, order, false, recorded, load -> listRecordedKeys(load, true));
     }
   }
 
   /** A grown file omits its uncertain receipts, so that its next version reports them too. */
-  private LongSet listRecordedKeys(ReceiptLoad load) {
+  private LongSet listRecordedKeys(ReceiptLoad load, boolean isEarlier) {
     LongSet keys = new LongOpenHashSet();
     for (Long2IntMap.Entry entry : indexBaskets(load).long2IntEntrySet()) {
-      if (!hasGrown() || !load.isUncertain(entry.getIntValue())) {
+      int basket = entry.getIntValue();
+      if (load.earlierBaskets.get(basket) == isEarlier
+          && (!hasGrown() || !load.isUncertain(basket))) {
         keys.add(entry.getLongKey());
       }
     }

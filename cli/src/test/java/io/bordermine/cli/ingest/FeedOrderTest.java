@@ -347,10 +347,12 @@ class FeedOrderTest extends FeedFixture {
       runPass(feed, 30);
       assertContains("corrections.csv: done", loadFiles(feed));
       addFile("export.csv", EXPORT, 20);
-      assertContains("export.csv: done", loadFiles(feed));
+      assertContains("1 receipts stay as", loadFiles(feed));
+      // The first version had this receipt, so the late file is certainly newer.
+      addFile("other.csv", HEADER + "a,2024-03-01,3,rye\n", 21);
+      assertContains("other.csv: done", loadFiles(feed));
     }
-    assertBaskets("oat\ntea\ntea");
-    abort("known bug L902: an appended receipt has the time of its file's first version");
+    assertBaskets("rye\njam\ntea");
   }
 
   @Test

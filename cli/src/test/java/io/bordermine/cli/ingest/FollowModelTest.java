@@ -74,6 +74,9 @@ class FollowModelTest extends FeedFixture {
 
     boolean hasGrown;
 
+    /** The time of the newest file at its last growth. */
+    int growthTime;
+
     Delivery(int time, boolean endsWithId) {
       this.time = time;
       this.endsWithId = endsWithId;
@@ -170,10 +173,17 @@ class FollowModelTest extends FeedFixture {
 
   /** Returns whether a late file may have stored the receipt while {@code file} was growing. */
   private boolean mayBeOvertaken(Delivery file, String key) {
-    return file.hasGrown
-        && deliveries.values().stream()
-            .anyMatch(
-                older -> older.keys.contains(key) && older.overtakingTimes.contains(file.time));
+    return mayPrecedeGrowth(file, key)
+        || (file.hasGrown
+            && deliveries.values().stream()
+                .anyMatch(older ->
+                    older.keys.contains(key) && older.overtakingTimes.contains(file.time)));
+  }
+
+  /** Returns whether an older file may have gained the receipt after {@code file} was written. */
+  private boolean mayPrecedeGrowth(Delivery file, String key) {
+    return deliveries.headMap(file.time).values().stream()
+        .anyMatch(older -> older.gainedKeys.contains(key) && older.growthTime >= file.time);
   }
 
   /** Follows the advice of the message, as an operator who knows the order. */
@@ -392,6 +402,10 @@ class FollowModelTest extends FeedFixture {
     if (!isAttempted(file.time)) {
       Files.setLastModifiedTime(path, FileTime.fromMillis(1000 * (clockOffsetSeconds + file.time)));
       recordArrival(file);
+    } else {
+      file.growthTime = deliveries.lastKey();
+      Files.setLastModifiedTime(
+          path, FileTime.fromMillis(1000 * (clockOffsetSeconds + file.growthTime) + 1));
     }
     history.add("appended to " + file.time + ": " + text);
   }
