@@ -33,6 +33,8 @@ This deleted `SiteAdvancer.isOverdue` with its three times, `needsLateSteps`, an
 A stream has one converged answer for late sites. Another follows only while a site is unreachable: when those sites change, or the late ones have all arrived.
 My first version lacked the last case, and `DisclosureTest` hung: a returning site is late at once for an old query, so the only converged answer came before it had counted.
 
+A `topK` search without `stopWhenConverged` gets no converged answer for a late majority. It would lower its threshold by the counts from before a load, and start a build far too deep.
+
 ### What a program for 0.5.0 sees
 
 | It passes | Before | Now |

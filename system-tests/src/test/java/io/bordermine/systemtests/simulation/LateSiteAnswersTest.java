@@ -176,6 +176,28 @@ class LateSiteAnswersTest extends SimulatedClusterTest {
   }
 
   @Test
+  void topKSearchDoesNotGoOnFromTheCountsBeforeALoadAtMostSites() {
+    client.queryCounts("10%");
+    dropCounts(4);
+    IntStream.range(0, 4).forEach(site -> client.insertBatch(site, "1000x tea jam"));
+    AnswerStream step =
+        client.sendQuery(
+            cluster.getLeader().getEngine(),
+            new QueryEngine.Query(
+                THRESHOLD,
+                AllowLag.SLOW,
+                SimulatedCluster.TIMEOUT,
+                false,
+                false,
+                QueryEngine.Scope.ALL,
+                QueryEngine.Restriction.NONE,
+                /* expectsFewRows= */ true,
+                false));
+    runSeconds(3);
+    assertFalse(step.answers.stream().anyMatch(Answer::converged));
+  }
+
+  @Test
   void leaderThatHearsNoSiteSendsNoConvergedAnswer() {
     client.queryCounts("10%");
     cluster.sites.forEach(site -> site.nodes().forEach(node -> node.machine.pause()));

@@ -509,8 +509,11 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
         .reduce(CutChanges.NONE, CutChanges::add);
   }
 
+  /** A topK search would lower its threshold by the counts from before a load at most sites. */
   boolean sendsConvergedAnswer(Lag lag) {
-    return !query.exactOnly() || query.stopWhenConverged();
+    return query.stopWhenConverged()
+        || !(query.exactOnly()
+            || (query.expectsFewRows() && lag.isMajority() && lag.unreachableSites().isEmpty()));
   }
 
   /** Sends a converged answer if one is due, and {@code basis} lacks only the sites of the lag. */
