@@ -335,6 +335,35 @@ class ReplyLogSizeTest extends SimulatedClusterTest {
     assertAbsentVectorsAreIntact();
   }
 
+  /** Each merge takes a round trip, so the cleaner cannot keep up with both tiers. */
+  @Test
+  void unusedDeepTierIsRefreshedOnlyAsFastAsTheLogIsCleaned() {
+    startDay(Shape.createFlat(50).withThreeCoordinators(), 24 << 10);
+    // Two segments and a round add a fifth to so small a log.
+    assertPeakRatioBelow(1.65, Duration.ofMillis(240), 20, () -> {});
+  }
+
+  @Test
+  void largeLogIsCleanedWithMoreMergesAtOnce() {
+    startDay(Shape.createFlat(200).withThreeCoordinators(), 32 << 10);
+    assertPeakRatioBelow(1.65, Duration.ofMillis(40), 10, () -> runQuery(LOW_SUPPORT));
+  }
+
+  /** Checks the leader's bytes after each round of commits, as a multiple of the initial ones. */
+  private void assertPeakRatioBelow(
+      double maxRatio, Duration networkDelay, int roundCount, Runnable afterRound) {
+    cluster.simulation.getNetwork().setDelay(networkDelay, networkDelay.plusMillis(10));
+    for (int round = 0; round < roundCount; round++) {
+      runCommits(1);
+      afterRound.run();
+      double ratio = (double) getLeaderDisk().countStoredBytes() / initialBytes;
+      assertTrue(ratio < maxRatio, "ratio " + ratio + " in round " + round);
+    }
+    cluster.simulation.getNetwork().setDelay(Duration.ofMillis(1), Duration.ofMillis(2));
+    runQuery(LOW_SUPPORT);
+    assertAbsentVectorsAreIntact();
+  }
+
   /** The manual asks for about 3.7 times the live bytes. */
   @Test
   void diskOfTheDocumentedSizePausesNoRefresh() {
