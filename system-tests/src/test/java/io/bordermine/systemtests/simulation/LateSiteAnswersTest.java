@@ -9,11 +9,16 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.BasketPredicate;
+import io.bordermine.core.plan.ItemMapping;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.RecordingClient.AnswerStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +69,34 @@ class LateSiteAnswersTest extends SimulatedClusterTest {
     healSites();
     cluster.simulation.waitUntil(query::hasEnded, SimulatedCluster.TIMEOUT);
     assertEquals(1000, query.getCounts().get("oil"));
+  }
+
+  /** The site was off while the scope's tier was built, so it has to count its whole window. */
+  @Test
+  void repeatOfAScopedQueryGivesARestartedSiteOnlyTheDelay() {
+    var nodes = cluster.sites.getFirst().nodes();
+    nodes.forEach(node -> node.machine.losePower());
+    runSeconds(15);
+    var catalog = new ItemMapping(Map.of("tea", "drinks", "jam", "spreads"));
+    var query =
+        new QueryEngine.Query(
+            THRESHOLD,
+            AllowLag.SLOW,
+            SimulatedCluster.TIMEOUT,
+            false,
+            true,
+            new QueryEngine.Scope(Set.of(), new PlanScope(BasketPredicate.ALL, catalog)),
+            QueryEngine.Restriction.NONE);
+    QueryEngine engine = cluster.getLeader().getEngine();
+    cluster.simulation.waitUntil(client.sendQuery(engine, query)::hasEnded, Duration.ofSeconds(5));
+    dropCounts(1);
+    nodes.forEach(node -> cluster.startIfStopped(node.machine));
+    runSeconds(3);
+
+    AnswerStream repeat = client.sendQuery(engine, query);
+
+    assertWait(1800, 1830, repeat::hasEnded);
+    assertConvergedWithout(FIRST_SITE, repeat);
   }
 
   @Test
