@@ -270,9 +270,57 @@ Its cycle took about 400 s, judging by the forecasts' return, and it ended at 14
 | Rewrite the excesses only daily | About 1.3 GB at equal cost; computed | Still a miss. It needs a vector of two records. |
 | A higher `alpha` for deep tiers | About 2 GB if it halves the excesses; an estimate | The next step, together with the previous one. It shortens a launch's warning, so it needs a day's measurement. |
 
+## At the limits: bursts and short disks
+
+With 600 real sites, 0.5.0's log grew from 10 to 24 GB in 15 minutes of outages, launches and a large expiry. Replies came at 20 to 100 MB/s, the followers lagged by 1 GB, the cleaner waited for them, and
+the pause never applied ([O750, O751](../bugs/coordinators/o750-o751-reply-log-on-a-full-disk.md)). The target was 1.4 L at any load, without a query that times out for it.
+
+### The limit
+
+A log that takes r bytes of refreshes and rewrites c bytes a second levels at L (1 + r / 2c), so 1.4 L needs c = 1.25 r. A pair of coordinators carries B = 47 MB/s of the log.
+
+| Bound | Formula | Highest r at 1.4 L, computed |
+|---|---|---|
+| The link, if a follower fetches all merged vectors | r + c = B | 21 MB/s |
+| The link, if it keeps those that it has merged | r + c / 2 = B | 29 MB/s |
+| The followers' CPU, at 19 MB/s of merged vectors a core and 3 or 6 merges each | c = 1.25 r | 45 or 90 MB/s if a merge computes for half of its time, and half that on slow cores |
+
+The day has 22 to 26 MB/s, a heavy launch 60, and an expiry of 14 of 90 days brings 6.8 GB at once. **So the two parts of the target conflict while queries use the deep tier.** Such a query needs every site's refresh.
+Admitting the expiry's 6.8 GB only as the cleaner frees them takes (6.8 + 7) GB / B, about 5 minutes, against 1 to 2 without a limit. Longer intervals help little: a refresh of a fraction f of a site's baskets has about
+2 √f times the bytes of its vector (that fits 0.8 MB for 16 commits, 2.4 MB for a day and 11 MB for 14 days), so four times the interval saves only half, and would make each deep query wait 8 s on average.
+
+### Decisions
+
+**Queries outrank the target size; the disk outranks queries.** `LogSpace` decides from the spare bytes alone. A deep tier that no query has used for 10 s pauses at the target size, or when a follower lags by 256 MiB.
+A tier in use pauses only for the disk or the heap, the largest first. Bulk refreshes reserve 2 √f of their vector when they are requested.
+
+**A pause needs an end.** It requires garbage, present or reserved, a cleaner that is not backing off, and a last write that succeeded. That replaces "only during a round, and not for 10 minutes after a failure".
+
+**A follower keeps what it merges.** The leader names the sum in its request, the follower lists the ids that it holds, and the reply has only the frame's header in their place. Nodes of 0.5.0 ignore the fields.
+Naming a sum by its length and CRC needed no plumbing, but two small vectors can collide.
+
+| Change | Where | Peak over the initial bytes, without and with |
+|---|---|---|
+| The pause of an unused deep tier | Simulation: 50 sites, 240 ms between all nodes | 2.01, 1.58. Slack is a fifth of so small a log. |
+| Kept sums | Simulation: 50 sites, deep tier in use, 20 kB/s to each follower for 25 kB/s written | 1.96 at the end of the run, 1.64 and falling. A follower receives 79% of the written bytes. |
+| Six merges a follower instead of three, above the target size | Simulation: 200 sites, deep tier in use, 40 ms | 1.83, 1.51 |
+
+These are deterministic runs of one seed, each with only that change removed. Kept sums and the further merges were not timed on real machines. They cost a follower 30 s of its unfetched merges on the heap, and up to three more cores at low priority.
+
+With 64 real sites on 14 machines (L = 0.87 GB, one run, without the further merges) the log had 1.2 to 1.5 L after the builds, and up to 1.75 L for half a minute of the large expiry.
+With 600 multiplied sites and only the first version of the pause, the large expiry took it to 1.99 L, because deep queries ran. **The target is missed there.** The peak is the level plus the burst, about 2 L, which a disk of 32 GiB holds.
+
+### Wrong guesses and dropped options
+
+- The first version paused at 1.3 L, where the day's load levels. It also counted the nightly expiry's used forecasts as garbage (1.9 GB) and reserved bytes for refreshes that forecasts cover. Deep queries are often more than 10 s apart, so each would have
+  waited for a catch-up. Found by reading. Now the cleaner goes to its highest rate at 1.25 L, and a used forecast counts as live until it is deleted, because its successor takes its place.
+- A follower 64 MiB behind first counted as lagging. The cleaner's own merges put it there.
+- Merging only a vector's tail, and its base every fourth to eighth cycle, saves 33 to 48% of the rewritten bytes by the root law. It needs a decision for each group, keeps headers 2.5 times as long, and does nothing for a large expiry. Computed, not built.
+- A faster merge. One of 1.8M itemsets and 107 replies takes 116 ms, and no method has more than 15% of it.
+- The steps of a build neither reserve nor pause. Their estimate is over twice too high, and would pause the deep tier during every lowering. A build that does not fit the disk thus still fails writes.
+
 ## Not done
 
-- A merged vector crosses the network three times. The follower that computed it need not fetch it, which would save a quarter of each link.
 - Checkpoints of sums are encoded by the leader, at 2% of a core at most. A follower could do that too.
 
 At 85fe9710 the log had 8.1 GB after count-ahead, 11.3 after 90 s of `day`, 14.4 after another 210 s at 150 commits a second, and 14.1 to 15.0 half a minute later.
