@@ -21,7 +21,7 @@ with an earlier time, and the comparison with the time of a load. Files of one l
 **Cost.** An older export that arrives shortly after its correction used to be done. It has the same effect now, but moves to the rejected directory. If a late file overtakes a newer one that is still growing,
 the newer one is rejected instead. Without `--replace`, the file that arrived first wins a conflict, and the other is rejected as before.
 
-## L772: a pause inside the last id (fixed)
+## L772: a pause inside the last id (fixed, and [since narrowed](l900-inherited-position.md))
 
 A producer paused after the `10` of the id `101`, and that line replaced or added receipt 10. The same holds for the site `s1` of `s12`, the date `2024-03-1`, and a time that lacks its `PM` or zone.
 

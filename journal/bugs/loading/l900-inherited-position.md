@@ -27,6 +27,7 @@ The `10` of a counter's `100` sorts before `98` and `99`, so it is still refused
 
 **What remains.** A last receipt of one row is refused if its id is among the two smallest of its length, or shorter than another. So is the last of several sites, if it starts another's name.
 **Cost.** A pause goes unnoticed again if the complete id is longer than every earlier id of the file and its start looks like them, or at the first row of a second site. With `--replace` the grown file repairs or reports that.
+That is the rest of L772, and `FeedFilesTest.pauseInsideTheFirstLongerIdIsRefused` is expected to fail.
 
 **Test.** Six cases of `FeedFilesTest.earlierRowsShowThatTheLastKeyIsComplete` failed before. The tests of pauses are unchanged.
 

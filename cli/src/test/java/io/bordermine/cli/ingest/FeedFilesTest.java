@@ -351,6 +351,20 @@ class FeedFilesTest extends FeedFixture {
   }
 
   @Test
+  void pauseInsideTheFirstLongerIdIsRefused() throws IOException {
+    String rows = "a,2024-03-01,rye,11\na,2024-03-01,rye,12\na,2024-03-01,jam,13";
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("paused.csv", "site,date,item,receipt\n" + rows);
+      assertContains("paused.csv: done", loadFiles(feed));
+      Files.writeString(directory.resolve("in/done/paused.csv"), "00\n", APPEND);
+      runPass(feed, 30);
+      assertContains("ended inside an id", loadFiles(feed));
+    }
+    assertBaskets("rye\nrye\njam\njam");
+    abort("known bug L772: the start of a longer id adds a receipt, which is only reported");
+  }
+
+  @Test
   void codeThatStartsLikeACurrencyIsNoReturn() throws IOException {
     try (DirectoryFeed feed = openFeed("")) {
       addFile("sales.csv", "site,date,receipt,item,Price Zone\na,2024-03-01,1,jam,FR-01\n");
