@@ -45,7 +45,6 @@ record InProcessNetwork(
   private static final class Endpoint implements Connection, Connection.Peer {
     private final EventLoop loop;
     private @Nullable Endpoint remote;
-    private boolean slow;
 
     /** Null once the connection is closed. */
     private @Nullable Handler handler;
@@ -61,13 +60,6 @@ record InProcessNetwork(
           remote.handler.onMessage(message);
         }
       });
-    }
-
-    /** Every other reply takes the codecs of a slow link. */
-    @Override
-    public boolean isSlow() {
-      slow = !slow;
-      return slow;
     }
 
     @Override

@@ -31,7 +31,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
@@ -56,13 +55,7 @@ public final class LeaderWarmUp {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int ROUND_COUNT = 600;
   private static final int ITEM_COUNT = 300;
-  private static final int INITIAL_BASKET_COUNT = 1500;
-
-  /** One in this many rounds has a launch's batches at all sites, and a query of the deep tier. */
-  private static final int LAUNCH_INTERVAL = 15;
-
-  private static final int LAUNCH_BASKET_COUNT = 40;
-  private static final int NEW_ITEM_COUNT = 100;
+  private static final int INITIAL_BASKET_COUNT = 750;
   private static final Pattern RESULT_ID = Pattern.compile("\"resultId\":\"([^\"]+)\"");
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -150,19 +143,13 @@ public final class LeaderWarmUp {
   private void runRounds(int roundCount, BooleanSupplier isCancelled) throws Exception {
     awaitReadiness();
     for (int site = 0; site < ScratchCluster.SITE_COUNT; site++) {
-      insertBatch(site, INITIAL_BASKET_COUNT, 0);
+      insertBatch(site, INITIAL_BASKET_COUNT);
     }
     for (int round = 0; round < roundCount && !isCancelled.getAsBoolean(); round++) {
       if (round == roundCount / 2) {
         stopSite(ScratchCluster.SITE_COUNT - 1);
       }
-      insertBatch(round % (ScratchCluster.SITE_COUNT - 1), 10, 0);
-      if (round % LAUNCH_INTERVAL == 0) {
-        for (int site = 0; site < ScratchCluster.SITE_COUNT - 1; site++) {
-          insertBatch(site, LAUNCH_BASKET_COUNT, 2);
-        }
-        runQuery("\"minSupport\": 0.001", "tree&packed=true&keep=true");
-      }
+      insertBatch(round % (ScratchCluster.SITE_COUNT - 1), 10);
       // The threshold falls slowly, so that the tier also grows.
       runQuery(
           "\"minSupport\": " + 1.0 / (100 + round / 5),
@@ -196,11 +183,14 @@ public final class LeaderWarmUp {
     }
   }
 
-  private void insertBatch(int site, int basketCount, int newItemCount) throws Exception {
+  private void insertBatch(int site, int basketCount) throws Exception {
     var builder = new BasketBatchBuilder();
     for (int basket = 0; basket < basketCount; basket++) {
-      drawItems(8, ITEM_COUNT).forEach(item -> builder.addItem("i" + item));
-      drawItems(newItemCount, NEW_ITEM_COUNT).forEach(item -> builder.addItem("new" + item));
+      random
+          .doubles(8)
+          .mapToInt(uniform -> (int) Math.pow(ITEM_COUNT, uniform))
+          .distinct()
+          .forEach(item -> builder.addItem("i" + item));
       builder.endBasket();
     }
     awaitResult(
@@ -209,13 +199,6 @@ public final class LeaderWarmUp {
             .get(site)
             .getIngestion()
             .insertBatch("batch-" + batchCount++, null, EncodedBatch.of(builder.build())));
-  }
-
-  private IntStream drawItems(int drawCount, int itemCount) {
-    return random
-        .doubles(drawCount)
-        .mapToInt(uniform -> (int) Math.pow(itemCount, uniform))
-        .distinct();
   }
 
   private static void awaitResult(CompletableFuture<?> future)

@@ -1,6 +1,5 @@
 package io.bordermine.node.warmup;
 
-import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.state.CoordinatorStore;
 import io.bordermine.coordinator.state.model.SiteNodes;
 import io.bordermine.node.CoordinatorServices;
@@ -41,7 +40,6 @@ final class ScratchCluster {
 
   private static final List<String> SITE_PROCESS_IDS = List.of("primaries", "replicas");
   private static final long HEAP_BYTES = 256 << 20;
-  private static final int LARGE_PLAN_SIZE = 1000;
 
   final CoordinatorServices coordinator;
 
@@ -92,18 +90,8 @@ final class ScratchCluster {
         configuration,
         processId,
         new ScratchPlatform(processId),
-        scaleDown(NodeTuning.createForHeap(configuration.settings(), HEAP_BYTES)),
+        NodeTuning.createForHeap(configuration.settings(), HEAP_BYTES),
         metrics);
-  }
-
-  /** Lets plans and replies of a hundredth of the real size take the paths of the largest ones. */
-  private static NodeTuning scaleDown(NodeTuning tuning) {
-    EngineSettings engine = tuning.engine();
-    return new NodeTuning(
-        engine.withTuning(engine.tuning().withLargePlanSize(LARGE_PLAN_SIZE)),
-        tuning.log(),
-        tuning.border().withoutMinimumReplySizes(),
-        tuning.borderBytes());
   }
 
   private final class ScratchPlatform implements Platform {

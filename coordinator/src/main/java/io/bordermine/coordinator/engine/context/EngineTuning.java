@@ -74,23 +74,6 @@ public record EngineTuning(
     return Math.clamp((long) DEEP_SIZE_RATIO * largePlanSize, 0, Integer.MAX_VALUE);
   }
 
-  public EngineTuning withLargePlanSize(int size) {
-    return new EngineTuning(
-        memoryBytes,
-        size,
-        maxTierCount,
-        minObsoleteItemsets,
-        maxDeltaCount,
-        maxChunkCount,
-        bulkChangeCount,
-        minSiteCount,
-        activePeriod,
-        unusedTierLifetime,
-        minStepTimeout,
-        checkpointInterval,
-        logSegmentBytes);
-  }
-
   /** Creates an account for the heap of which {@link #createForHeap} gives the tiers half. */
   public MemoryAccount createMemoryAccount() {
     return new MemoryAccount(2 * memoryBytes);

@@ -61,24 +61,6 @@ public record BorderTuning(
     return changeCount >= minJoinCodedChanges && changeCount <= MAX_JOIN_CODED_CHANGES;
   }
 
-  /** Returns a tuning that encodes short replies like long ones. */
-  public BorderTuning withoutMinimumReplySizes() {
-    return new BorderTuning(
-        minCheckpointBaskets,
-        minCheckpointInterval,
-        shortMoveBaskets,
-        preferredExplicitCandidates,
-        maxExplicitCandidates,
-        gracePeriod,
-        supersededGracePeriod,
-        standbyInterval,
-        timeSlice,
-        smallPlanItemsets,
-        smallBatchBaskets,
-        1,
-        Goal.SPEED_AT_ANY_LENGTH);
-  }
-
   /** Returns thresholds that a simulation with a few hundred baskets reaches. */
   public static BorderTuning drawRandom(RandomGenerator random) {
     return new BorderTuning(
