@@ -72,7 +72,8 @@ Only a suspect's bound falls with an expiry, so a pass that changes much of the 
 ### Holding the batches
 
 The cache keeps expired batches until each active plan has subtracted them, for at most 30 s. The gain above is 0.1 s and within the noise of one run. A real log adds
-reading and decoding, which was not measured. The cost is that the window's memory falls up to 30 s later.
+reading and decoding, which was not measured. The cost is that the window's memory falls up to 30 s later. The first version also held
+replaced revisions, which no move reads: a stream of corrections would have kept up to 60 copies of their batch.
 
 | Option for the log | Decision |
 |---|---|

@@ -21,6 +21,7 @@ import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.UpstreamMessage;
+import io.bordermine.site.CommittedLog;
 import io.bordermine.site.border.baskets.BatchSet;
 import io.bordermine.site.border.baskets.SegmentCache;
 import java.time.Duration;
@@ -332,6 +333,23 @@ class TierLifecycleTest {
             segments -> segments.stream().map(Segment::getBasketCount).toList()));
     cache.updateLiveBatches(new BatchSet(), batches, 200);
     assertEquals(0, cache.getByteSize());
+  }
+
+  @Test
+  void cacheHoldsAnExpiredBatchButNoReplacedRevision() {
+    SegmentCache cache = new SegmentCache(log, new ItemDictionary(), 1);
+    BatchSet batches = new BatchSet();
+    LongStream.of(1, 2).forEach(batches::add);
+    cache.updateLiveBatches(batches, new BatchSet(), 0);
+    cache.readBatches(new long[] {1}, ScanContext.SEQUENTIAL, List::size);
+    long expiredBytes = cache.getByteSize();
+    cache.readBatches(new long[] {2}, ScanContext.SEQUENTIAL, List::size);
+
+    BatchSet revised = new BatchSet();
+    revised.add(CommittedLog.createBatchKey(2, 1));
+    cache.setHoldsExpiredBatches(true);
+    cache.updateLiveBatches(revised, batches, 0);
+    assertEquals(expiredBytes, cache.getByteSize());
   }
 
   private Reply requestForecast() {

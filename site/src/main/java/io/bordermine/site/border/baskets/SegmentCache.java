@@ -70,7 +70,7 @@ public final class SegmentCache {
   }
 
   /** Takes effect in the next {@link #updateLiveBatches}. */
-  synchronized void setHoldsExpiredBatches(boolean holds) {
+  public synchronized void setHoldsExpiredBatches(boolean holds) {
     holdsExpiredBatches = holds;
   }
 
@@ -84,7 +84,14 @@ public final class SegmentCache {
       streamLiveKeys(completeGroupCount).forEach(missingBatches::add);
       completeGroupCount = sequence / groupSize;
     }
-    heldBatches.addAll(removed);
+    // A move between two revisions of a batch reads only their difference, from the log.
+    BatchSet inserts = new BatchSet();
+    added.streamKeys().map(CommittedLog::getInsertSequence).forEach(inserts::add);
+    removed
+        .streamKeys()
+        .forEach(key ->
+            (inserts.contains(CommittedLog.getInsertSequence(key)) ? evictableBatches : heldBatches)
+                .add(key));
     if (holdsExpiredBatches) {
       evictableBatches.removeAll(heldBatches);
     } else {
