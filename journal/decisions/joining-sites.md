@@ -84,7 +84,7 @@ A temporary simulation had 24 sites, steps of several seconds, a launch whose fi
 
 Removing 60e9165f would have hidden the fault at the benchmark's 10 s, and exposed it at 2 s. It stays, because in both days it took a step of 6 to 8 s before the entry, for which queries would otherwise wait.
 `LaunchTest.newItemIsPolledEarlyAlthoughASiteHasJustJoined` failed before the change. **No run has reproduced the timeout of 30 s itself**, so that this was its whole cause is an inference.
-A join also restarts the waiting queries with a new cut, which they need in order to name the new member.
+It was not: [C331](../bugs/coordinators/c331-launch-behind-a-join.md) has the later trace. A join also restarts the waiting queries with a new cut, which they need in order to name the new member.
 
 ## Not done
 

@@ -16,7 +16,34 @@ them. One round trip alone would save a third to a half of that. The larger gain
 | Early polls precede a margin | A margin adds ordinary itemsets, and thus a pass over every window |
 | No margin step starts while a reachable site lacks the settled version | Its widths raise the bound by up to a tenth. With multiplied sites, five steps of 25,000 itemsets in all followed a step with late sites, probably for that reason. |
 
-An item is *new* if it rises and the tier did not track it in its first sample. A new leader thus prepares the steps of items that it found tracked.
+[C331](../bugs/coordinators/c331-launch-behind-a-join.md) added that such a step polls nothing else, and replaces a background preparation.
+
+## Which items are new
+
+An item is *new* if it rises and was rare when the tier was built. Until 0.5.0 that meant absent from the leader's first sample, which [a successor forgot](../bugs/coordinators/c861-successor-forgets-a-launch.md).
+
+| Option | Verdict |
+|---|---|
+| Every rising item | No; see the flash sale below |
+| An item whose recent arrivals explain its count | The counts of one moment cannot tell a launch from a sale that has lasted a minute |
+| Store the first sample's item count with the tier | It changes a format, and the tiers of 0.5.0 would lack it |
+| **The items after the first itemsets that were added under the current quota** | Built. Item ids follow the order of the steps, and every coordinator decodes those from the plan chain. |
+
+An item from a build's repair step also counts as new if it rises. It was at the floor, like an untracked one. A fork with a lower quota, or a rebuild, in the middle of a launch still takes the launch's items for old ones.
+
+## A tier at the sites' capacity
+
+[C860](../bugs/coordinators/c860-full-sites-end-the-prediction.md). `LaunchTest.stepsStayAheadOfTheQueries` with seeds 11, 12 and 13, and temporary switches. In the first three rows the capacity is just below the plan. Each row adds one change.
+
+| | Steps | Polled itemsets | Queries of 144 that waited for a step | Slowest, simulated s |
+|---|---|---|---|---|
+| Before | 29, 20, 35 | 264, 277, 326 | 4, 11, 5 | 1.1, 1.8, 1.0 |
+| The prediction ignores the capacity | 21, 21, 25 | 1,016, 1,238, 1,226 | 4, 4, 7 | 1.1, 0.6, 1.9 |
+| No step for a margin that does not fit | 10, 10, 10 | 1,013, 953, 1,021 | 3, 10, 7 | 0.9, 1.9, 1.9 |
+| Room for the margin, as with the headroom | 9, 7, 9 | 1,070, 918, 959 | 6, 5, 3 | 1.6, 1.1, 0.8 |
+
+The steps fall to a third. **The simulated waits show no gain**: they are in the launch's first seconds, and no simulated link is too slow for the steps. Of C331's changes, the corrected shares save one step and two waits with seed 11.
+The step without other itemsets and the replacement change nothing here, because this launch meets no other growth.
 
 ## Gain
 

@@ -96,3 +96,23 @@ computation. Of these, 33 needed decoded vectors, and 19 had borrowed ones.
 against 2.5 s before. The stages that the change does not touch were also slower, so two single runs on shared cores decide nothing. The snapshot and the replies before it are the next thing to time at 600 sites.
 
 The 1.6 s of the small tier **did not reproduce, and is unexplained**. Its snapshot may wait for workers that the deep tiers occupy, or behind the replies of several hundred sites. The same timers at 600 sites would tell.
+
+## A warm-up with a launch gains nothing
+
+After a failover in a heavy launch at 600 sites, compilation took 0.7 to 1.2 cores for 40 s. The guess was that the scratch cluster's replies and plans are too small for the code of large ones.
+
+1c2c1907 gave it a deeper tier, a launch, slow links with the join codec, and a large plan size of 1,000. The other attempt was `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, so that code which the warm-up has compiled stays valid.
+Each ran once in `launch-failover`, with 100 multiplied sites and a tier of 1.6M itemsets, on four shared cores. A flight recording counted the successor's first 20 s.
+
+| | Unchanged | The larger warm-up | No uncommon traps |
+|---|---|---|---|
+| Deoptimizations | 252 | 245 | 41 |
+| Seconds in which the optimizing compiler had a task | 19.1 | 19.5 | 19.4 |
+| Cores in the recovery: that compiler; the loop; the workers | 0.36; 0.19; 0.16 | 0.26; 0.25; 0.18 | 0.29; 0.23; 0.20 |
+| The warm-up alone: seconds; heap after a collection, MiB | 20; 48 | 39; 159, of a limit of 160 | |
+
+Most deoptimizations are in Netty, TLS, the collections, the messages and the policy, where a real cluster takes other branches and has other receiver types. Few are in the loops over vectors, which followers run anyway.
+Without traps the compiler was as busy, with fewer and larger methods. A second pair at a lighter load, disturbed by builds, had 0.31 and 0.28 cores of compilation, and 0.04 of workers in both.
+
+**Neither is kept.** The compiler was short of CPU in all these runs, so a gain on an idle machine is not excluded. On 64 full-size sites, the p99 after the leader froze in that launch was 1.8 s without either.
+What would reach the remaining code is real traffic, such as a follower that answers some queries from its own sums.
