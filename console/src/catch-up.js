@@ -74,10 +74,15 @@ async function requestAgain(reply, signal, request) {
  */
 export async function* catchUpWithSites(reply, signal, request) {
   for (let backoffMs = 0; lacksSites(reply) || reply.status === "approximate";) {
-    const absent = getAbsence(reply).flat();
+    const [unreachable = [], lagging = []] = getAbsence(reply);
+    // A late site changes the reply whether it arrives or becomes unreachable.
+    const hasLateSite = lagging.some((site) => !unreachable.includes(site));
     await sleep(backoffMs);
     await waitForStatus(
-      () => absent.length === 0 || absent.some((site) => !unreachableSites.includes(site)),
+      () =>
+        hasLateSite ||
+        unreachable.length === 0 ||
+        unreachable.some((site) => !unreachableSites.includes(site)),
       signal,
     );
     const next = await requestAgain(reply, signal, request);

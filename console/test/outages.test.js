@@ -173,6 +173,22 @@ test("compares sites exactly while another is absent, and bounds the chain", asy
   await waitForText("#result-table", /tea 1 30 – 80 25 – 75/);
 });
 
+test("names a late site as unreachable if it has become so before the next poll", async (context) => {
+  pauseProcesses(context, "south");
+  const converged = await callLeader("POST", "/v1/queries", {
+    minCount: 10,
+    allowLag: "none",
+    exactOnly: true,
+    stopWhenConverged: true,
+  });
+  const body = `${JSON.stringify({ ...converged, unreachableSites: [] })}\n`;
+  await page.route("**/v1/queries", (route) => route.fulfill({ body }), { times: 1 });
+
+  await openConsole("threshold=10%");
+
+  await waitForText("#answer-warning", "could not be reached: south");
+});
+
 test("catches up when a site returns from an outage that was not yet noticed", async (context) => {
   await openConsole("threshold=10%&itemset=jam");
   await waitForText("#answer-status", "Exact");
