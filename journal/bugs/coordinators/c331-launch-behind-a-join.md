@@ -5,13 +5,13 @@
 **How it showed.** Queries below 0.005% stayed in `counting` from the launch's first seconds on. The real days, which have 46 s between the join and the launch, had no such wait.
 
 **Trace.** Three days of 120 s with that seed, on 70 clones of six real sites, with a deep plan of 8.5M itemsets. Temporary logs had each decision and each request of a real site, and from the second day on each task at the sites.
-All processes shared four cores, so the order of events counts, and the times do not. Two days had timeouts. The third had fewer analysts' queries beside it, and no deep query above 3.1 s. This is the second:
+All processes shared four cores, so the order of events counts, and the times do not. Two days had timeouts. The third had fewer analysts' queries beside it, and from the join on no deep query above 3.1 s. This is the second:
 
 | Seconds after the launch | The deep tier | Why it took that long |
 |---|---|---|
-| -6 to 14 | The step for the joining site, 764 itemsets. The first query needed growth at 6 s. | A tier takes one step at a time. The real site of 16 clones crossed its file of 105,000 baskets four times, for one late clone. |
+| -6 to 14 | The step for the joining site, 764 itemsets. The first query needed growth at 6 s. | A tier takes one step at a time. The real site of 16 clones was moving its counts back and forth across a file of 105,000 baskets, for its late clones. |
 | 14 to 43 | The launch's first step, 174 itemsets | Clones returned at 16 s. Their real sites rewound over ten commits for them, and the same step for their current clones waited: 22 s, against 0.7 s at a real site without one. |
-| 43 to 63 | A step of 5,867 itemsets, in two round trips | 16 of them were of old items. Most were predicted from shares of 45 to 77%, where the true ones were about a tenth. |
+| 43 to 63 | A step of 5,867 itemsets, in two round trips | 16 of them were of old items. Most were predicted from shares of 45 to 77%, where the true ones were below a tenth. |
 
 **Causes.** One is the benchmark's. A real site has one set of counts, so a late or returning clone delays an eighth of all sites, or more, which no step leaves behind in its first seconds. The short day has that return 20 s after the launch,
 and the real one 96 s. The others are the product's, and multiply any slow site's delay:

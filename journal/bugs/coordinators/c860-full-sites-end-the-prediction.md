@@ -1,8 +1,8 @@
 # C860: a tier that filled the sites' capacity followed a launch in tiny steps
 
-**Found** by a developer in the leader's logs of 64 full-size sites. 0.5.0 showed it on the same machines.
+**Found** by a developer in the leader's logs of 64 full-size sites. 0.5.0 had runs of such steps on the same machines.
 
-**How it showed.** The deep tier took a step of 2 to 144 itemsets about every 2 s for as long as a launch lasted. A site on 2 Mbit/s lacked one version after another, and deep queries waited up to 19.7 s for their exact answer.
+**How it showed.** The deep tier took a step of 2 to 144 itemsets about every 2 s for as long as a launch lasted. Deep queries waited up to 19.7 s for the exact counts of a site on 2 Mbit/s, which cannot lag while it lacks a version. I did not separate the steps' part from that of its link.
 In the day, the slowest query took 5.4 s, of which 3.8 s were two such steps.
 
 **Cause.** Count-ahead plans to fill the sites' capacity, and its estimate tends to be low. I infer from the floor of 0.0018% and the steps' sizes that this plan was above it; the capacity was not logged. Three rules then added up:
