@@ -144,7 +144,9 @@ the tiers followed 0.1, 5.9 and 9.2 s later. There is no such run of a05a61e1.
 ## Tests
 
 `RepeatedCountingTest` has a case for each change except the omission, which changes no count, and each was seen to fail with its change switched off. `BorderPropertyTest`
-has a new scenario in which held scans overlap steps, bulk expiries, lost replies and outages. `ExpiryHoldTest`, `LogStoreTest` and `ErasureTest` cover the hold and its ends, and a third of the seeded cluster simulations have it.
+has a new scenario in which held scans overlap steps, bulk expiries, lost replies and outages. Of six planted bugs it found five in its 200 seeds: two in the reversal (17 and 9 seeds), one in the fork (79), one in
+the omission (105), and a recount that is installed without its steps (2). A reversal that keeps later suspects survived, and has a case in `BorderCountsTest`.
+`ExpiryHoldTest`, `LogStoreTest` and `ErasureTest` cover the hold and its ends, and a third of the seeded cluster simulations have it.
 
 ## Left
 
