@@ -43,12 +43,17 @@ With 64 real sites on 14 machines, one run each, from the kill to the exact answ
 | Election to the tiers of 0.05%, 0.005% and 0.002% | 4.3, 6.3 and 8.4 s | 0.8, 1.3 and 4.1 s |
 | Exact at those thresholds | 14.5, 17 and 22 s | 7.0, 9.3 and 12.7 s |
 
+At 600 real sites, one restarted follower read 474,000 headers in 1.6 s. Its tier of 6.7M itemsets took 1.9 s for the plan, 1.8 s for a checkpoint of 62 MB and 5.7 s for 314 MB of replies, while it also copied the log.
+That is 2.5 times the plan and the checkpoint, so a backlog of five times the checkpoint already misses the target. Replies replayed at 55 MB/s there, not the 100 on which the ratio of ten was chosen.
+
+With three coordinators, the sites and the analysts all on three cores, the restart took 37 s and queries timed out. The former leader started last and lost its 1.5 s, and loaded tiers waited 5 s for their takeover, for no known reason. No recounted row was wrong.
+
 ## Not done
 
 | Option | Why not |
 |---|---|
 | Followers write local checkpoints | It spares the link and the leader, but the former leader, which has the longest log, would have none |
-| Start at the checkpoint and ask the sites for the rest | Replies replay at over 100 MB/s, and the slowest uplink has 0.25 MB/s |
+| Start at the checkpoint and ask the sites for the rest | Replies replay at 55 MB/s or more, and the slowest uplink has 0.25 MB/s |
 | Read the checkpoint while the plan is built | The sums need the plan's size, which is not stored. It would save about a second of the deep tier. |
 | An index of the last checkpoints | A new format, and forecasts need the scan anyway |
 | A cache of compiled code | A cold leader still spends 1 to 2 s in probing and answering. No trial was made. |

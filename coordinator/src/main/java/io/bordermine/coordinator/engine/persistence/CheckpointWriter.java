@@ -29,8 +29,8 @@ final class CheckpointWriter {
   private static final int PAUSE_RATIO = 50;
 
   /**
-   * A backlog of this multiple of the checkpoint's size does not wait for that pause. Replaying it
-   * takes about as long as loading the plan and the checkpoint.
+   * A backlog of this multiple of the checkpoint's size does not wait for that pause. That bounds
+   * the time of a restart.
    */
   private static final int MAX_BACKLOG_RATIO = 10;
 
