@@ -48,3 +48,7 @@ The changes still cross the link: 380 KB, or 1.5 s at 2 Mbit/s, so a deep query 
 ## Tests
 
 `DeferredExcessesTest` raises a pair to the threshold only by deferred changes, and misses it if the margin is 0. Its seeded runs add expiries, absent sites and failovers.
+
+## Large expiries
+
+0.6.0 also defers the rise that a falling quota causes, and adds a reply on each worker in a round. [The order of the tiers](tier-urgency.md#queues) has the figures.

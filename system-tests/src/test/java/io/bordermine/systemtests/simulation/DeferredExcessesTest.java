@@ -16,15 +16,18 @@ import org.junit.jupiter.api.Test;
 class DeferredExcessesTest {
   private static final String DEFERRED_REPLIES = "bordermine.deferred.replies";
 
+  private static SimulatedCluster startCluster(int siteCount, int logSegmentBytes) {
+    EngineSettings engine =
+        EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
+            .withTuning(SimulatedTuning.createEngineTuning(4, logSegmentBytes));
+    return new SimulatedCluster(
+        1, new Shape(siteCount, 0, 1, null, SimulatedTuning.createFixed(engine, 1 << 24)));
+  }
+
   /** Each batch raises the pair's excess by at most one rounding step. */
   @Test
   void candidateThatRisesOnlyByDeferredChangesIsListed() {
-    EngineSettings engine =
-        EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
-            .withTuning(SimulatedTuning.createEngineTuning(4, 1 << 20));
-    var cluster =
-        new SimulatedCluster(
-            1, new Shape(3, 0, 1, null, SimulatedTuning.createFixed(engine, 1 << 24)));
+    SimulatedCluster cluster = startCluster(3, 1 << 20);
     var client = new RecordingClient(cluster);
     for (int site = 0; site < 3; site++) {
       client.insertBatch(site, "2000x tea");
@@ -45,12 +48,7 @@ class DeferredExcessesTest {
   /** The expiry halves each quota, so the pair becomes frequent without any new basket. */
   @Test
   void candidateThatALargeExpiryMakesFrequentIsListed() {
-    EngineSettings engine =
-        EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
-            .withTuning(SimulatedTuning.createEngineTuning(4, 1 << 20));
-    var cluster =
-        new SimulatedCluster(
-            1, new Shape(3, 0, 1, null, SimulatedTuning.createFixed(engine, 1 << 24)));
+    SimulatedCluster cluster = startCluster(3, 1 << 20);
     var client = new RecordingClient(cluster);
     List<String> oldBatches = new ArrayList<>();
     for (int site = 0; site < 3; site++) {
@@ -71,13 +69,8 @@ class DeferredExcessesTest {
   /** The short segments make the cleaner save checkpoints while the changes are deferred. */
   @Test
   void checkpointIncludesTheDeferredChanges() {
-    EngineSettings engine =
-        EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA)
-            .withTuning(SimulatedTuning.createEngineTuning(4, 512));
     int siteCount = 12;
-    var cluster =
-        new SimulatedCluster(
-            1, new Shape(siteCount, 0, 1, null, SimulatedTuning.createFixed(engine, 1 << 24)));
+    SimulatedCluster cluster = startCluster(siteCount, 512);
     var client = new RecordingClient(cluster);
     for (int site = 0; site < siteCount; site++) {
       client.insertBatch(site, "2000x tea / 2000x jam");
