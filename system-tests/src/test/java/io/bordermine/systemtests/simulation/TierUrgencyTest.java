@@ -190,14 +190,22 @@ class TierUrgencyTest extends SimulatedClusterTest {
         Stream.generate(() -> client.insertBatch(0, BULK_LOAD)).limit(16).toList();
     client.queryCounts(DEEP_SUPPORT);
     dropsReply = SentRequest::isDeep;
-    int cancelledCount = 0;
-    for (int index = 0; index < batches.size(); index++) {
-      cancelledCount = index == 10 ? cancelledIds.size() : cancelledCount;
-      client.expireBatch(0, batches.get(index));
+    int start = requests.size();
+    for (String batch : batches) {
+      client.expireBatch(0, batch);
       runSeconds(1);
     }
-    assertTrue(cancelledCount >= 3, cancelledCount + " cancellations");
-    assertEquals(cancelledCount, cancelledIds.size());
+    long refreshCount =
+        listDeepRequestsFrom(start).stream()
+            .map(SentRequest::request)
+            .filter(sent ->
+                !sent.getAdvance().getAwaitsCommit()
+                    && sent.getRanges(0).getTo().getExpiredBaskets() > 0)
+            .map(Request::getId)
+            .distinct()
+            .count();
+    // The first request, and a restart for each expiry within 5 s of the second.
+    assertTrue(refreshCount >= 5 && refreshCount <= 7, refreshCount + " refreshes");
   }
 
   @Test
