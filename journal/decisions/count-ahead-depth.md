@@ -53,3 +53,15 @@ The extra itemsets keep thresholds from 0.00171 to 0.00178% warm, which no workl
 | Do not widen a count-ahead's prediction below the floor | By [the earlier table](speculation.md) it saves 7% of the plan, of which the larger repair step would add back about half. Not built. |
 
 The estimate is still 7% low, because the exponent rises with depth. Where the sites' capacity ends the ladder, the plan can therefore exceed it; see [C860](../bugs/coordinators/c860-full-sites-end-the-prediction.md).
+
+## A full day whose ladder ended above 0.002%
+
+At b57f5ebb, count-ahead at 600 real sites ended at 0.00206%, with 6.7M itemsets. The first two queries at 0.002% came in the nightly expiry, and waited 14.7 and 10.4 s in `counting`.
+
+**The sites' capacity ended the ladder.** 20 processes of the fault sites had 5% of a machine, or about 1.6 GiB, from which I compute a capacity of 8,388,608. That leaves 6.8M beside the two smaller tiers. A heap of 1.9 GiB has 10.5M, and the result limit then decides.
+0.5.0 ended at the same support on 64 sites. With the sawtooth it could have gone up to 4% deeper by chance, and so just covered 0.002%.
+
+**The queries waited for a fork that took no step.** The tier's margin already covered their threshold. But lowering a large tier by more than 0.4% meant a fork, whose copy of the sums first adds all deferred excesses of the expiry. I infer that from the log, which has no step and no other event for those seconds.
+The two plans then exceeded the sites' budget, and the parent was discarded.
+
+A tier now serves a threshold above its current untracked bound in place (`TierPolicyTest.thresholdWithinTheMarginOfADeepTierNeedsNoFork`). **Its gain is not measured.** If the deferred excesses lift the bound to the threshold, the query still waits for them.

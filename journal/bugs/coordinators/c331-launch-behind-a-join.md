@@ -25,6 +25,8 @@ and the real one 96 s. The others are the product's, and multiply any slow site'
 
 Each test failed before its fix. The seeded fault simulations reach the replacement too.
 
+With the fixes, one more such day had no timeout. Its slowest deep queries, of one every 3 s, took 6.6 and 6.3 s. The days above differ more than that among themselves, so this is no measured gain.
+
 **Cost.** A replaced preparation is counted again later, and a join can wait longer for it, within its 30 s. A query that meets a preparation costs the leader one more decision.
 
 **What remains.** A step that some site has taken cannot be replaced. The benchmark's rewinding is unchanged, so a short multiplied day can still show long waits. The day with 600 clones was not repeated.

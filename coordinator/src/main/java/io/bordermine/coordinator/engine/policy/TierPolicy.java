@@ -179,13 +179,19 @@ public final class TierPolicy {
 
   private static boolean canLowerInPlace(TierView tier, Demand demand) {
     // The size of a plan grows with about the inverse square of its support.
+    double smallStepRatio =
+        Math.max(0.5, Math.sqrt((double) tier.size() / (tier.size() + MAX_IN_PLACE_ITEMSETS)));
+    // The margin above the untracked bound needs no step, and a fork would copy all sums for it.
+    double marginRatio =
+        tier.findCurrentStatistics()
+            .map(known -> known.pollableSupport() / tier.support())
+            .orElse(1.0);
     return tier.statistics() != null
         && tier.covers(
             demand,
             Math.max(
                 tier.statistics().lowestSupport() / tier.support(),
-                Math.max(
-                    0.5, Math.sqrt((double) tier.size() / (tier.size() + MAX_IN_PLACE_ITEMSETS)))));
+                Math.min(smallStepRatio, marginRatio)));
   }
 
   public static Optional<TierView> findDeepestTier(List<TierView> tiers, SearchSpace space) {

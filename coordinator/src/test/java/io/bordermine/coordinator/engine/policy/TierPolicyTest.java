@@ -142,6 +142,16 @@ class TierPolicyTest {
     assertEquals(0.0002, getForkSupport(decideActions("0.02%")), 1e-9);
   }
 
+  /** The tier's untracked bound is at 0.00174%. */
+  @Test
+  void thresholdWithinTheMarginOfADeepTierNeedsNoFork() {
+    addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00002);
+    assertEquals(
+        new TierAction.GrowForQuery(0, Threshold.parseSupport("0.0019%")),
+        decideActions("0.0019%").getFirst());
+    assertEquals(0.000017, getForkSupport(decideActions("0.0017%")), 1e-9);
+  }
+
   @Test
   void buildIsExpectedToFitOnlyOnEvidence() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.005);
