@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -139,8 +140,8 @@ public final class LogReplicator {
     return server.hasLaggingFollower();
   }
 
-  CompletableFuture<Void> awaitFollowers() {
-    return server.awaitFollowers();
+  CompletableFuture<Void> awaitFollowers(BooleanSupplier isUrgent) {
+    return server.awaitFollowers(isUrgent);
   }
 
   /** A follower that misses a deleted record has to add up all vectors again. */
@@ -253,6 +254,9 @@ public final class LogReplicator {
     private final LogRequest.Kind kind;
     private @Nullable CompletableFuture<LogReply> nextReply;
 
+    /** An overlapping request names bytes before they are stored, and so looks like progress. */
+    private boolean hasFailed;
+
     Fetcher(LogPeer peer, LogRequest.Kind kind, long started) {
       this.peer = peer;
       this.kind = kind;
@@ -295,14 +299,17 @@ public final class LogReplicator {
               Segments extended =
                   own.withSegment(
                       Segments.withRanges(own.getCopy(getSegment(reply)), reply.getRangesList()));
-              if (!isComplete(extended, source)) {
+              if (!hasFailed && !isComplete(extended, source)) {
                 nextReply = sendRequest(extended);
               }
             }
             return storeReply(reply, divergent)
                 .thenApply(_ -> isComplete(log.files.getSegments(), source));
           })
-          .whenComplete((_, failure) -> nextReply = failure == null ? nextReply : null);
+          .whenComplete((_, failure) -> {
+            hasFailed = failure != null;
+            nextReply = hasFailed ? null : nextReply;
+          });
     }
 
     private boolean isComplete(Segments copied, Segments source) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** Serves this copy of the reply log to the other coordinators. Confined to the event loop. */
 final class LogServer {
@@ -228,18 +229,20 @@ final class LogServer {
   }
 
   /** A follower that makes no progress, as with a full disk, is not waited for. */
-  CompletableFuture<Void> awaitFollowers() {
+  CompletableFuture<Void> awaitFollowers(BooleanSupplier isUrgent) {
     return Tasks.waitUntil(
             loop,
             () ->
-                followers.values().stream()
-                    .allMatch(follower ->
-                        log.getUnwrittenBytes()
-                                    + log.files.getSegments().countMissingBytes(follower.segments())
-                                <= MAX_LAG_BYTES
-                            || !makesProgress(follower)),
+                isUrgent.getAsBoolean()
+                    || followers.values().stream().noneMatch(this::isCatchingUp),
             MAX_PACING_DELAY)
         .thenAccept(_ -> {});
+  }
+
+  private boolean isCatchingUp(Follower follower) {
+    long lagBytes =
+        log.getUnwrittenBytes() + log.files.getSegments().countMissingBytes(follower.segments());
+    return lagBytes > MAX_LAG_BYTES && makesProgress(follower);
   }
 
   /** Returns the least end among the responsive followers that lack at most {@code maxLagBytes}. */

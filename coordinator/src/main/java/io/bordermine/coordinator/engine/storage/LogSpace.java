@@ -90,7 +90,12 @@ public final class LogSpace {
 
   /** Returns whether rounds of cleaning should follow each other without a pause. */
   public boolean isLogTooLarge() {
-    return hasGarbage(2) && (exceedsSize(TARGET_SIZE_RATIO) || isDiskShort(10));
+    return hasGarbage(2) && (exceedsSize(TARGET_SIZE_RATIO) || isPauseNear());
+  }
+
+  /** Returns whether the disk is so short that queries will soon wait for the cleaner. */
+  boolean isPauseNear() {
+    return isDiskShort(10);
   }
 
   public int getMaxPlanSize() {

@@ -389,9 +389,12 @@ public final class VectorStore {
     return replicator.listResponsiveFollowers().size();
   }
 
-  /** Completes when no follower lags, so that rewritten values do not delay the replies. */
+  /**
+   * Completes when no follower lags, so that rewritten values do not delay the replies, or when the
+   * disk is short.
+   */
   public CompletableFuture<Void> awaitFollowers() {
-    return replicator.awaitFollowers();
+    return replicator.awaitFollowers(space::isPauseNear);
   }
 
   /** Ends the term. Later records are dropped. */
