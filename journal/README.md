@@ -116,6 +116,12 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [A cell matches one grammar as a whole](decisions/whole-cell-grammars.md)
 - [Fences for late requests](decisions/write-fences.md)
 - [One memory account for a coordinator](decisions/memory-account.md)
+- [The size of the deep plan](decisions/count-ahead-depth.md)
+- [A late site is bounded like an absent one](decisions/late-sites.md)
+- [Repeated counting at a site](decisions/repeated-counting.md)
+- [A restart of all coordinators](decisions/restart-of-all-coordinators.md)
+- [Urgency at a site and on its link](decisions/site-urgency.md)
+- [A smaller tier does not wait for a larger one](decisions/tier-urgency.md)
 
 ## Measurements
 
@@ -148,5 +154,7 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [Why the system needs several machines](measurements/why-a-cluster.md)
 - [What the fixes of 0.6.0 cost in loading and acknowledgements](measurements/cost-of-fixes-0.6.0.md)
 - [The independent checks of 0.6.0](measurements/fault-check-0.6.0.md)
+- [The limits: a wide return, a large expiry, a frozen leader and a restart](measurements/limits.md)
+- [The limits on multiplied sites](measurements/multiplied-limits.md)
 
 [measurements/data](measurements/data) holds the reports of the runs.

@@ -84,18 +84,20 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L555 to L557, L559 | [A followed file undid a newer one](loading/l555-follow-order.md) | Fixed | `FeedOrderTest`, `FollowModelTest` |
 | L558 | [A followed file grew after its move](loading/l555-follow-order.md) | Fixed for pauses of up to a day | `FeedFilesTest.fileThatGrowsAfterItsMoveIsLoadedAgain` |
 | L580, L581 | [After an accepted loss, a restored backup or a second spare's log was archived](membership/l580-restored-backup-abandoned.md) | Fixed | `RestoreSimulationTest` |
-| L597, W598 | [A coordinator knew of a lost write, and the leader learned it too late](membership/l597-late-knowledge-of-a-lost-write.md) | L597 narrowed to a second or two; W598 open | `LostHistoryTest` |
+| L597, W598 | [A coordinator knew of a lost write, and the leader learned it too late](membership/l597-late-knowledge-of-a-lost-write.md) | L597 narrowed to a second or two; W598 fixed once the leader has heard the site | `LostHistoryTest` |
 | L570 to L572 | [The feed loaded another feed's file, and skipped corrections](loading/l570-follow-guesses.md) | Fixed; regressions that no release had | `FeedFilesTest`, `FeedOrderTest`, `FollowModelTest` |
 | L573, C574 | [Fences missed repeats, and a till starved an upsert](loading/l573-fence-repeats.md) | Fixed; no release had fences | `FenceTest`, `LateRequestModelTest` |
 | L575 | [An export that was repaired after a week undid a correction](loading/l570-follow-guesses.md) | Fixed | `FeedOrderTest.repairAfterAWeekUndoesNoCorrection` |
 | L576 | [A paused producer voided a receipt](loading/l570-follow-guesses.md) | Fixed | `FeedFilesTest.pauseInsideAQuantityVoidsNothing` |
 | L770 | [A touched done file undid a correction](loading/l770-follow-growth.md) | Fixed; no release had it | `FeedFilesTest.touchedFileIsLoadedAgainOnlyOnceItGrows` |
 | L771 | [An appended correction was skipped in silence](loading/l770-follow-growth.md) | Fixed: the file is rejected with a count | `FeedFilesTest.appendedCorrectionOfANewerFileIsReportedAfterEachGrowth` |
-| L772 | [A pause inside an id replaces another receipt](loading/l770-follow-growth.md) | Open; reported with `--replace` | `FeedFilesTest.pauseInsideAnIdReplacesNoOtherReceipt` |
-| L776 | [A repaired file counts as new, and undoes a correction](loading/l770-follow-growth.md) | Open | `FeedOrderTest.repairOfEveryLineUndoesNoCorrection` |
-| L777 | [A slow clock orders two waiting files](loading/l770-follow-growth.md) | Open | `FeedOrderTest.correctionOfASlowClockAppliesIfItWaitsWithItsExport` |
-| L778 | [A late upsert undoes a till's expiry](loading/l770-follow-growth.md) | Open | `FenceTest.lateUpsertUndoesNoExpiryOfATill` |
+| L772 | [A pause inside an id replaces another receipt](loading/l772-uncertain-order.md) | Narrowed | `FeedFilesTest.pauseInsideAKeyChangesNoOtherReceipt`; expected to fail: `FeedFilesTest.pauseInsideTheFirstLongerIdIsRefused` |
+| L776 | [A repaired file counts as new, and undoes a correction](loading/l772-uncertain-order.md) | Narrowed | `FeedOrderTest.repairInACopyUndoesNoCorrection`; expected to fail: `FeedOrderTest.repairOfTwoColumnsUndoesNoCorrection` |
+| L777 | [A slow clock ordered two waiting files](loading/l772-uncertain-order.md) | Fixed: the second file is rejected with a count | `FeedOrderTest.slowClockIsReportedIfBothFilesArriveWhileTheCommandIsStopped`, `FollowModelTest` |
+| L778 | [A late upsert undid a till's expiry](loading/l772-uncertain-order.md) | Fixed | `FenceTest.lateWriteUndoesNoExpiryOfATill` |
 | L800 | [`confirm-state` ignored the lost changes of a fork with lower mark numbers](coordinators/l800-forked-marks.md) | Fixed; by reading, a case with three disk losses remains | `LossAcceptanceTest` |
+| L900 | [An older file undid a correction with an inherited position](loading/l900-inherited-position.md) | Fixed: the second file is rejected with a count | `FeedOrderTest.correctionWithAnInheritedPositionIsReportedAfterAnOutage`, `FeedOrderTest.onlyAFileAfterItsOwnTimeReplacesAPossibleRepair` |
+| L902 | [A late file undid an appended correction](loading/l900-inherited-position.md) | Fixed: it is rejected with a count | `FeedOrderTest.lateFileUndoesNoAppendedCorrection` |
 | W1, L12 | [A site assigned the sequences of a lost history again](membership/w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](loading/w2-interrupted-load.md) | Fixed | `SnapshotLoadingTest.interruptedLoadIsInvisibleAndItsRerunCountsOnce` |
 | W3 | [`--spread` counted again after a site was added](loading/w3-spread-after-added-site.md) | Fixed | `SpreadTest.spreadLoadIsRefusedAfterASiteIsAdded` |
@@ -132,7 +134,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W33 | [An upgrade undid the `restore-site` of an earlier release](membership/w33-upgrade-revives-abandoned-history.md) | Fixed; a limit for a direct upgrade from 0.2.0 or earlier | `EarlierReleasesTest.logThatARestoreGaveUpIsNotFetched` |
 | W500 | [A dropped batch left the counts with the wrong baskets](sites/w500-dropped-revisions.md) | Fixed | `DroppedBatchTest`, `WindowReplayTest`, `CorrectionFaultsTest.droppedRecordsChangeNoAnswerUnderRandomFaults` |
 | W504, W505 | [Wrong wall clocks forgot batch ids and expired batches](clocks/w504-w505-wall-clocks.md) | Fixed | `LogBaseTest.wrongClocksOfAllNodesDropNothing`, `ClockJumpTest` |
-| W506 | [A repeat counts again once the log has dropped its batch](sites/w506-repeat-after-the-retention.md) | Open; no fix fits in bounded storage | `LogBaseTest.repeatIsRecognizedAfterTheRetention` (expected to fail) |
+| W506 | [A repeat counts again once the log has dropped its batch](sites/w506-repeat-after-the-retention.md) | Open; no fix fits in bounded storage, and a local file of hashes was undone | `LogBaseTest.repeatIsRecognizedAfterTheRetention` (expected to fail) |
 | W507 | [An expiry and a reinsertion undid each other without end](clocks/w507-endless-expiry.md) | Fixed | `ConfirmedSettingsTest.longerWindowEndsAnExpiryInProgress` |
 | W508 | [A backup of a spare lacked the settings](membership/w508-backup-of-a-spare.md) | Fixed | `ConfirmedSettingsTest.spareStoresTheSettingsForItsBackup` |
 | W524 | [A repeat with `--replace` stored no tombstone](loading/l520-repeats.md) | Fixed | `RepeatedLoadTest.replaceRepeatsAPlainInsertOnlyIfItWouldChangeNoMore` |
@@ -161,6 +163,8 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W645 to W647 | [Bounds were dropped on the way to the user](results/w645-w647-dropped-bounds.md) | Fixed | `TagsTest.absentSiteWidensEveryCountAndRefutesNoValue`, `trend.test.js` |
 | W654 to O658 | [A dropped change, two wide expiries, a changed zone and a failover](clients/w654-o658-clients-and-upgraded-sites.md) | Fixed | `BordermineClientTest`, `LoadContractTest` |
 | W662 to W669 | [Checks missed a second notation or a second file](readers/w662-w669-second-notations.md) | Fixed | `cell-cases.txt`, `InputOptionsTest.comparesCellsAcrossFilesOfOneTable` |
+| W880 | [`kr-5.00` passed the check for returns](loading/w880-currency-before-the-sign.md) | Fixed | `cell-cases.txt` |
+| W905 | [The first file of a new feed had no creation time](loading/l900-inherited-position.md) | Fixed; no release had it | `FeedFilesTest.fileOfAnotherProgramInTheDoneDirectoryIsNotLoaded` |
 | L185 | [An upgrade accepted a loss that no operator had accepted](membership/l185-upgrade-accepts-a-loss.md) | Fixed | `EarlierReleasesTest.writeThatOnlyASpareOfAnEarlierEpochHoldsIsFetched` |
 | L274 | [`erase` could not spare the other receipts with a reused number](loading/l274-erasure-of-reused-numbers.md) | Fixed by date options | `ErasureTest.keepsTheReceiptsOfOtherDatesThanTheNamedOnes` |
 | O140, O186 | [`replace-node` of a spare and `restore-site` succeeded without their effect](tests/t10-weaker-after-site-epochs.md) | Fixed | `LostNodeTest`, `SpareRecoveryTest` |
@@ -294,7 +298,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C3 | [One listing of saved results ended each leader in turn](results/c3-saved-result-listing.md) | Fixed | `RequestMemoryTest.listingHoldsOneDescriptionAtATime` |
 | C4 | [Catalog downloads, page filters and waiting queries exhausted the leader's heap](results/c4-request-memory.md) | Fixed | `RequestMemoryTest` |
 | C5 | [A slow site with a backlog blocked warm queries](queries/c5-slow-site-with-backlog.md) | Fixed | `OutdatedCountsTest.slowSiteWithABulkLoadIsHeldAndNamed` |
-| C6 | [With a site paused or off, a promised exact answer never came](queries/c6-blocked-exact-answers.md) | Partly fixed | `IncrementalWorkTest.watchFollowsSummariesBeforeARefreshAndQueriesNameCountedCuts`; expected to fail: `OutdatedCountsTest.cutOfAnotherAnswerDoesNotBlockTheExactAnswer` |
+| C6 | [With a site paused or off, a promised exact answer never came](queries/c6-blocked-exact-answers.md) | A converged answer is sent; the exact one's wait is a [limit](../decisions/late-sites.md#limits) | `IncrementalWorkTest.watchFollowsSummariesBeforeARefreshAndQueriesNameCountedCuts`, `OutdatedCountsTest.cutOfAnotherAnswerGivesAConvergedAndThenTheExactAnswer` |
 | C7 | [An unreadable sector was never repaired, and an empty batch blocked queries](sites/c7-site-unreadable-sector.md) | Fixed | `RecoveryTest.unreadableSectorIsRepaired` |
 | C7 | [An unreadable sector stopped a coordinator](coordinators/c7-unreadable-coordinator-files.md) | Fixed | `SingleDiskErrorTest` |
 | C8 | [Revisions of expired batches exhausted a site's heap](sites/c8-expired-revisions.md) | Fixed | `LogStoreTest.revisionsOfAnExpiredBatchLeaveTheHeap` |
@@ -334,7 +338,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C44 | [A coordinator never rejoined after a pause of a minute](coordinators/c44-closed-raft-server.md) | Fixed | `LeaderDiskTest.coordinatorWhoseIdleServerHasClosedItselfRejoins` |
 | C45 | [A copy's own delayed heartbeat withdrew it](membership/c45-delayed-heartbeat-of-a-former-process.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ReplacedMachineTest.delayedHeartbeatOfAFormerProcessWithdrawsNoCopy` |
 | C46 | [The old counts of a slow site refused a query whose result fits](queries/c46-refusal-from-lagging-counts.md) | Fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`, `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` |
-| C47 | [A default query waits if most of its sites are slow](queries/c47-most-sites-slow.md) | Open | expected to fail: `OutdatedCountsTest.twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
+| C47 | [A default query waits if most of its sites are slow](queries/c47-most-sites-slow.md) | A converged answer is sent; the exact one's wait is a [limit](../decisions/late-sites.md#limits) | `OutdatedCountsTest.twoSlowSitesOfThreeGiveAConvergedAndThenTheExactAnswer` |
 | C51 | [Queries hung after the upgrade of a single coordinator](coordinators/c51-upgraded-queries-hang.md) | Fixed | `UnmarkedLogTest` |
 | C52 | [A removed node kept the inquiry about the epoch open](membership/c52-removed-spare-count.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.copyThatMissedTheRemovalDelaysNoWrite` |
 | C53 | [The upgrade steps stopped a site whose spare was off](membership/c53-upgrade-with-stopped-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.spareIsRemovedAfterAReboot` |
@@ -361,6 +365,12 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C740, C741 | [An epoch change waits for a bad disk without a timeout](sites/c740-c741-epoch-change-waits-for-a-bad-disk.md) | Open | The site's `FailoverTest.copyRestartsBesideAStalledSpare`, `nodeRestartsBesideAnIdleFailedDisk`, `handoverBesideAnIdleFailedSpareKeepsTheSiteWritable` (expected to fail) |
 | C743 | [Blocked checkpoint writes take every scan thread](sites/c743-checkpoint-blocks-a-scan-thread.md) | Open | The site's `BorderMaintenanceTest.checkpointBlocksNoScanThread` (expected to fail) |
 | C744, C745 | [A leader keeps leading with disk faults that its probe misses](coordinators/c744-c745-disk-faults-that-the-probe-misses.md) | Open | `LeaderDiskTest.leaderWhoseReadsFailLeaves`, `SecuredFailoverTest.leaderThatCannotWriteItsAuditLogIsNotReady` (expected to fail) |
+| C830 | [A rebuild that failed was repeated without end](queries/c830-endless-rebuild.md) | Fixed | `TierPolicyTest.failedRebuildIsNotRepeatedAtOnce` |
+| C860 | [A tier that filled the sites' capacity followed a launch in tiny steps](coordinators/c860-full-sites-end-the-prediction.md) | Fixed | `LaunchTest.tierFarAboveTheSitesCapacityPredictsSupersets`, `.tierAtTheSitesCapacityStillPollsAMargin`, `.saleOfALargeBundleDoesNotEndTheEarlyPollsOfANewItem`, `StepPlannerTest` |
+| C861 | [A new leader predicted nothing for a launch in progress](coordinators/c861-successor-forgets-a-launch.md) | Fixed | `LaunchTest.successorPredictsTheSupersetsOfANewItem` |
+| C862 | [An idle tier is discarded after packed site processes restart](coordinators/c862-idle-tier-discarded-after-a-restart.md) | Open | None |
+| C940 | [The cleaner stopped for followers that could not catch up](coordinators/c940-cleaner-waits-for-followers.md) | Fixed | `CleanerPacingTest` |
+| C941 | [Queries below 0.05% time out after large events at 600 sites](coordinators/c941-timeouts-at-the-limits.md) | Open | None; `replay --workload limits` at full size |
 | O1 | [An added spare never took over](membership/o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](membership/o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](coordinators/o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
@@ -387,7 +397,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O20 | [A killed backup left raw data, and a site without writes had no backup](sites/o20-backup-leftovers.md) | Fixed | `LogStoreTest.backupDeletesWhatAKilledOneHasLeft` |
 | O20 | [Millions of distinct items ended both copies of a site](readers/o20-distinct-items.md) | Fixed | `SiteRoutesTest.newItemsAreRefusedWhileTheWindowHasTooMany` |
 | O21 | [`rules` refused required items](results/o21-rules-required-items.md) | Fixed | `CommandArgumentsTest.rulesTakeSeveralRequiredItems` |
-| O22 | [Rules expire when their batches are reclaimed](results/o22-reclaimed-subsets.md) | Open | expected to fail: `ScopeResolutionTest.subsetsAreCountedAfterTheirBatchesAreReclaimed` |
+| O22 | [Rules expire when their batches are reclaimed](results/o22-reclaimed-subsets.md) | Open; narrowed by [holding expired batches](../decisions/repeated-counting.md) | expected to fail: `ScopeResolutionTest.subsetsAreCountedAfterTheirBatchesAreReclaimed` |
 | O23 | [A copy with an empty disk was ready](membership/o23-empty-copy-ready.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `NodeMoveTest.formerSpareWithAnEmptyDiskIsNotReadyBeforeItHasCaughtUp` |
 | O24 | [The second failure of an aggregator cut off its sites](membership/o24-shared-aggregator.md) | Fixed | `SiteAvailabilityTest.aggregatorsFailInTurnWithoutCuttingOffASite` |
 | O25 | [A nightly dated file was refused after the upgrade](loading/o25-nightly-file-after-upgrade.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
@@ -466,20 +476,27 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O674 | [A large comparison refused itself](results/c670-c674-coordinator-heap.md) | Fixed | `AnswerMemoryTest.comparisonRepeatsAScopeThatWasRefusedBesideTheOther` |
 | O746, C747, O748 | [Idle tiers and dropped plans keep a site's memory](sites/o746-o748-memory-of-idle-tiers.md) | Open | `IdleTierMemoryTest` (expected to fail) |
 | O749, O752, O753 | [`RESULT_TOO_LARGE` for results within the limit](queries/o749-o752-o753-false-size-refusals.md) | Open | `FalseRefusalTest`, `OutdatedCountsTest.uncountedExpiryRefusesNoTopKStep` (expected to fail) |
-| O750, O751 | [The reply log fills its disk, and a failed move loses a forecast](coordinators/o750-o751-reply-log-on-a-full-disk.md) | Open | `ReplyLogTest.failedMoveKeepsTheForecast`, `ReplyLogSizeTest.almostFullDiskDelaysRefreshesAfterAFailedWrite` (expected to fail) |
+| O750, O751 | [The reply log fills its disk, and a failed move loses a forecast](coordinators/o750-o751-reply-log-on-a-full-disk.md) | Fixed | `ReplyLogTest.failedMoveKeepsTheForecast`, `ReplyLogSizeTest.almostFullDiskDelaysRefreshesAfterAFailedWrite`, `LogSpaceTest` |
 | O773 | [A correction is rejected if two clocks are ahead](loading/l770-follow-growth.md) | Open | `FeedOrderTest.correctionAppliesAfterAnExportWhoseClockIsFurtherAhead` |
 | O774 | [A title made a new file a repair](loading/l770-follow-growth.md) | Fixed for a title of one cell; no release had it | `FeedOrderTest.newFileWithTheNameOfADeletedRejectedOneHasItsOwnTime` |
 | O775 | [A grown file was rejected for another file's void](loading/l770-follow-growth.md) | Fixed; no release had it | `FeedFilesTest.grownFileIsDoneIfAnotherHasVoidedItsReceipt` |
 | O790 | [Comparisons that waited for a slow site got `OVERLOADED`](results/o790-o792-false-refusals.md) | Fixed | `AnswerMemoryTest.comparisonRepeatsAScopeThatWasDroppedWhileTheOtherWaited` |
 | O791 | [Waiting `topK` searches made further ones fail](results/o790-o792-false-refusals.md) | Fixed | `WaitingQueryMemoryTest.waitingTopKSearchesDoNotRefuseLaterOnes` |
 | O792 | [An approximate baseline made a comparison too large](results/o790-o792-false-refusals.md) | Fixed | `AnswerMemoryTest.rowsOfAnExactScopeAreNotChargedForTheBoundsOfItsBaseline` |
+| O810, O811 | [A site's urgent work waited for larger and background work](sites/o810-large-tier-delays-small-tier.md) | Fixed | `UrgencyTest` |
+| O831 | [The console kept calling an unreachable site slow](console/o831-late-site-stays-slow.md) | Fixed | `outages.test.js` |
+| O850 | [Failed writes deleted the records that a restart needs](coordinators/o850-failed-checkpoint-loses-tier.md) | Fixed | `CoordinatorRestartTest.failedCheckpointsDeleteNothingThatARestartNeeds` |
+| O851 | [A follower with a short disk never caught up](coordinators/o851-follower-with-short-disk.md) | Fixed | `ReplyLogSizeTest.returningFollowerWithAShortDiskCatchesUp` |
+| O901 | [Complete files without a final line break were refused](loading/l900-inherited-position.md) | Narrowed | `FeedFilesTest.earlierRowsShowThatTheLastKeyIsComplete` |
+| O903 | [A second re-export of a rejected file is rejected](loading/l900-inherited-position.md) | Open | `FeedOrderTest.secondReExportOfARejectedFileApplies` |
+| O904 | [A code in a column named like a price is refused](loading/l900-inherited-position.md) | Open | `FeedFilesTest.codeThatStartsLikeACurrencyIsNoReturn` |
 | L80 | [A disk from before three empty starts overwrote the current log](coordinators/l80-abandoned-raft-history.md) | Fixed | `AbandonedHistoryTest` |
 | C80 | [An old disk from a time of wrong clocks could not catch up](sites/c80-old-disk-with-future-times.md) | Fixed | `LogBaseTest.oldDiskFromATimeOfWrongClocksCatchesUp` |
 | C58 | [A leader with a slow disk went on leading](../decisions/slow-leader-disk.md) | Fixed | `LeaderDiskTest.leaderWithSlowSyncsHandsOverAndStaysInTheGroup` |
 | C59 | [A step filled the coordinator's heap, and so did each restart](../decisions/tier-memory-limits.md) | Fixed | `CoordinatorHeapTest`, `ReplayBudgetTest`, `DecodingQueueTest` |
 | C260 | [The checkpoint of a restored tier filled a small heap](../decisions/tier-memory-limits.md#encoding-a-checkpoint) | Fixed | `CountSumsTest`, `CoordinatorHeapTest` |
 | C330 | [A new tier beside many unreachable sites filled the leader's heap](coordinators/c330-borrowed-vectors-fill-the-heap.md) | Fixed | `WideOutageTest` |
-| C331 | [A site that joined at the start of a launch disabled the early polls, and deep queries waited or timed out](../decisions/joining-sites.md#a-join-at-the-start-of-a-launch) | Partly fixed: [multiplied days](../measurements/release-comparison.md#600-multiplied-sites) still show it, and no simulation does | `LaunchTest.newItemIsPolledEarlyAlthoughASiteHasJustJoined`; none for the rest |
+| C331 | [Deep queries waited or timed out in a launch that followed a join](coordinators/c331-launch-behind-a-join.md) | The product's causes are fixed. Short multiplied days can still show it, because a returning clone rewinds its real site. Not repeated with 600 clones. | `LaunchTest.launchDoesNotWaitForThePreparationForAJoiningSite`, `.stepForANewItemLeavesOutOtherItemsets`, `ItemTrendTest` |
 | C81 | [The nodes of a site ignored the peer addresses of their own bundles](membership/c81-announced-address.md) | Fixed | `LocalityTest`, `FaultHistoryTest` |
 | O175 | [After an expiry, a mistyped threshold was counted instead of refused](queries/o175-mistyped-threshold-after-expiry.md) | Fixed | `TierPolicyTest.mistypedThresholdWaitsUntilAnExpiryIsCounted` |
 | O170 | [A converged answer did not wait for the item bounds of an absent site](queries/o170-item-bounds-race.md) | Fixed | `ColdQueryTest.partnersOfARareItemHaveNarrowBoundsWhileASiteIsOff` |

@@ -1,5 +1,7 @@
 # The scorecard of 0.5.0
 
+[limits.md](limits.md) has the later figures of R1, R7, R11 and X1 to X5.
+
 **The main target, R1, is missed: the real day has a p99 of 2.14 s against 2 s.** It was 12 s with timeouts in the [previous scorecard](scorecard-0.4.0.md).
 bfbadaee has the engine of 0.5.0. A figure is from one run unless its cell lists several, and times are in seconds.
 
