@@ -1,7 +1,7 @@
 # The independent fault check of the changes at the limits
 
 A model that wrote none of these changes checked commit 8fed1f13 on real processes. It found no wrong count or bound, no lost write and no crash.
-Every cluster answered exactly once its faults and writes had ended. Two changed tests are looser than before, and one coverage assertion is weaker.
+After its faults and writes had ended, each cluster with large plans gave an exact answer. Two changed tests are looser than before, and one coverage assertion is weaker.
 
 The runs shared 6 cores with each other and with the test suite, at a load of up to 209 on 32 cores. They say nothing about times, many queries timed out, and a
 wait that ends by itself within a minute could not be told from overload.
@@ -9,7 +9,7 @@ wait that ends by itself within a minute could not be told from overload.
 ## Histories
 
 Each cluster had 3 coordinators, 2 aggregators and 6 site processes behind a link proxy. A checker regenerated the baskets, and mined them at the cut of each sampled answer.
-The load had 2,000 items, launches, corrections, scopes, `topK`, counts and watches. Every 15 to 35 s all six sites expired 5 of their 30 dates, and later reloaded them in a burst.
+The load had 2,000 items, launches, corrections, scopes, `topK`, counts and watches. Outside the upgrades, every 15 to 35 s all six sites expired 5 of their 30 dates, and later reloaded them in a burst.
 The window also shrank by up to 6 days at once.
 
 | Seed | Faults | Itemsets in the last deep answer | Exact answers | Converged | Rows checked |
