@@ -156,5 +156,6 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The independent checks of 0.6.0](measurements/fault-check-0.6.0.md)
 - [The limits: a wide return, a large expiry, a frozen leader and a restart](measurements/limits.md)
 - [The limits on multiplied sites](measurements/multiplied-limits.md)
+- [The independent fault check of the changes at the limits](measurements/fault-check-limits.md)
 
 [measurements/data](measurements/data) holds the reports of the runs.
