@@ -36,6 +36,11 @@ The largest site's commit falls from 338 to 158 KB. Decoding takes 14 times as l
 The followers, the cleaner and the readers of absent sites' vectors would each need the plan, and would pay the decoding again. So the leader converts the
 reply once, before it stores it. That adds the usual encoding and decoding, and changes no stored format.
 
+### Ordering the decoded entries
+
+The traversal is breadth-first, and a vector is in plan order. Sorting took 9% of the workers of a new leader in a launch, on [multiplied sites](../measurements/multiplied-limits.md). The decoder now
+ranks the indexes with the encoder's bitmap, which takes 1%, in one profile each. It costs a pass over 8 bytes for each 32 itemsets of the plan.
+
 ## Wrong guesses
 
 - I expected a breadth-first traversal with prefetches and without branches on the coded bit to decode in 7 ms, against 28 for a depth-first prototype. The profile is flat:
