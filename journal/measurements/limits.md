@@ -88,6 +88,7 @@ An exact answer came 5.8 s after the last absent site was reachable (R7: 5 s). T
 
 The election came 10 s after the kill. No query at 0.05% or above timed out, and no tier of the default scope was lost. X5 is missed: the log reached 23.9 GB, which is 2.8 times its live data.
 The run of 0.5.0 that set the targets had 61 timeouts, with another generator and driver and a leader that had idle cores. So **this run shows no gain at full size, and does not exclude a loss.**
+[Alternating runs on multiplied sites](multiplied-limits.md) have fewer timeouts in X1 and X2 and a faster X4, but a worse X3: its p99 was 8.0, 5.2 and 6.9 s, against 3.0, 3.8 and 6.5.
 
 | | Half; 90%; last of the sites, for the slowest 1% | Leader: computing; steal | Followers; sites computing | Why the last were last |
 |---|---|---|---|---|
