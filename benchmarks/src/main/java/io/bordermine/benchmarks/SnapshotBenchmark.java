@@ -127,6 +127,7 @@ public final class SnapshotBenchmark {
             QUOTA_SUM,
             QUOTA_SUM,
             absent,
+            List.of(),
             List.of());
     var snapshot = new TierSnapshot(sums, layout);
     System.out.printf("%s: untracked bound %d%n", name, snapshot.getUntrackedBound());

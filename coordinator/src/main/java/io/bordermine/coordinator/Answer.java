@@ -6,6 +6,7 @@ import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Membership;
 import io.bordermine.core.result.ItemsetListing;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One answer to a query. Its cut is already durable.
@@ -23,6 +24,7 @@ import java.util.List;
  * @param countedCut where each site was counted; sequence 0 if only its size bounds its counts
  * @param unmasked whether the bounds may depend on counts that analysts must not see
  * @param emptySites in a scope with dates, the sites that are known to have no basket in it
+ * @param partialSites the sites whose counts some bounds lack, while they have those of other sites
  */
 public record Answer(
     Cut cut,
@@ -39,7 +41,8 @@ public record Answer(
     CountInterval datedCountBounds,
     Cut countedCut,
     boolean unmasked,
-    List<String> emptySites) {
+    List<String> emptySites,
+    Set<String> partialSites) {
 
   /** Creates an answer that knows nothing about the dates of the baskets. */
   public Answer(
@@ -69,7 +72,8 @@ public record Answer(
         new CountInterval(0, Math.max(basketCount, cut.getBasketCount())),
         cut,
         false,
-        List.of());
+        List.of(),
+        listing.exact() ? Set.of() : Set.copyOf(laggingSites));
   }
 
   public CountInterval getBasketCountBounds(QueryEngine.Scope scope) {

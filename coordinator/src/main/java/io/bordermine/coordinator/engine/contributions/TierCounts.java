@@ -611,6 +611,11 @@ public final class TierCounts {
                 .sorted()
                 .toList()
             : List.of();
+    List<String> absentNames =
+        contributions.entrySet().stream()
+            .filter(site -> lacksSettledVersion(site.getValue()))
+            .map(site -> site.getKey().getName())
+            .toList();
     Plan tree = plan.getPlan();
     PlanVersion version = settled;
     return absentSites
@@ -625,7 +630,8 @@ public final class TierCounts {
                 quotaSum,
                 newestQuotaSum,
                 bounds,
-                emptySites));
+                emptySites,
+                absentNames));
   }
 
   public Cut getCut() {

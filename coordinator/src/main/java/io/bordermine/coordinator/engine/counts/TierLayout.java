@@ -15,6 +15,7 @@ import java.util.List;
  * @param newestQuotaSum the quotas of the sites that have the newest version
  * @param absent the bounds of the sites that lack the settled version
  * @param emptySites in a scope with dates, the sites that have no basket in it at {@code cut}
+ * @param absentSites the sites that {@code absent} bounds
  */
 public record TierLayout(
     Plan plan,
@@ -25,7 +26,8 @@ public record TierLayout(
     long quotaSum,
     long newestQuotaSum,
     AbsentBounds absent,
-    List<String> emptySites) {
+    List<String> emptySites,
+    List<String> absentSites) {
   public boolean hasAbsentBaskets() {
     return absent.getBasketCount() > 0;
   }

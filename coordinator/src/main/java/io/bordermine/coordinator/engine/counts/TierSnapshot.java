@@ -71,6 +71,7 @@ public final class TierSnapshot {
             0,
             0,
             new AbsentBounds(Plan.EMPTY, PlanVersion.EMPTY, 1),
+            List.of(),
             List.of()));
   }
 

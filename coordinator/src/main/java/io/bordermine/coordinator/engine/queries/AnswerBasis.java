@@ -18,8 +18,10 @@ import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.result.ItemsetListing;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,6 +145,26 @@ record AnswerBasis(
         : Math.max(unlistedUpperBound, isStated ? highestMinCount : highestMinCount + 1);
   }
 
+  /**
+   * Returns the {@link Answer#partialSites} of an approximate answer, which inherits bounds from
+   * the stream's {@code previous} one at the same cut.
+   */
+  Set<String> listPartialSites(@Nullable SentApproximation previous) {
+    TierLayout layout = snapshot.getLayout();
+    Set<String> sites = new HashSet<>();
+    if (!layout.settled().isEmpty()) {
+      sites.addAll(layout.absentSites());
+      cut.positions().keySet().stream()
+          .filter(site -> layout.cut().getPosition(site).sequence() == 0)
+          .forEach(sites::add);
+    }
+    if (previous != null && previous.cut().equals(cut)) {
+      sites.addAll(previous.partialSites());
+    }
+    sites.removeIf(site -> cut.getPosition(site).getBasketCount() == 0);
+    return sites;
+  }
+
   boolean isExact() {
     return widening.equals(CutChanges.NONE) && snapshot.isExact(minCount());
   }
@@ -234,7 +256,8 @@ record AnswerBasis(
       ItemsetListing listing,
       long unlistedUpperBound,
       boolean converged,
-      boolean unmasked) {
+      boolean unmasked,
+      Set<String> partialSites) {
     return new Answer(
         cut,
         cutTimeMillis,
@@ -256,6 +279,7 @@ record AnswerBasis(
             .filter(site ->
                 cut.positions().containsKey(site)
                     && cut.getPosition(site).equals(snapshot.getLayout().cut().getPosition(site)))
-            .toList());
+            .toList(),
+        partialSites);
   }
 }

@@ -398,7 +398,8 @@ final class ApproximationSender {
                     approximation,
                     estimateContentBytes(approximation, basis),
                     unlistedUpperBound,
-                    unmasked);
+                    unmasked,
+                    basis.listPartialSites(previous));
             if (kind == Kind.CONVERGED) {
               retainConvergedContent(sent);
             } else if (!sources.approximations().tryRetainContent(request, sent)) {
@@ -417,7 +418,8 @@ final class ApproximationSender {
                     approximation.getListing(),
                     unlistedUpperBound,
                     kind == Kind.CONVERGED,
-                    unmasked));
+                    unmasked,
+                    sent.partialSites()));
           }
         });
   }

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -493,7 +494,8 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
                             listing,
                             basis.minCount() - 1,
                             /* converged= */ false,
-                            /* unmasked= */ false)),
+                            /* unmasked= */ false,
+                            Set.of())),
                 () -> state = State.WAITING));
   }
 

@@ -7,6 +7,7 @@ import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.result.ItemsetListing;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +25,15 @@ record SentApproximation(
     @Nullable Approximation content,
     long contentBytes,
     long unlistedUpperBound,
-    boolean unmasked) {
+    boolean unmasked,
+    Set<String> partialSites) {
   ItemsetListing getListing() {
     return requireNonNull(content).getListing();
   }
 
   SentApproximation withoutContent() {
     return new SentApproximation(
-        cut, basketCountBounds, tierSupport, null, 0, unlistedUpperBound, unmasked);
+        cut, basketCountBounds, tierSupport, null, 0, unlistedUpperBound, unmasked, partialSites);
   }
 
   /** Without the content, another approximate answer at the same cut could widen an interval. */

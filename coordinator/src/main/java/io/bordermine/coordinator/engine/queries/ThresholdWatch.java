@@ -15,6 +15,7 @@ import io.bordermine.core.result.ItemsetListing;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +108,8 @@ public final class ThresholdWatch {
             new ItemsetListing(proven.snapshot().getCounts(), basis.minCount(), new int[0], false),
             basis.minCount() - 1,
             /* converged= */ false,
-            /* unmasked= */ false);
+            /* unmasked= */ false,
+            Set.of());
     sendingProvenSet = true;
     // Until the tier has counted the published cut, a site that fails would block exact answers.
     sources.tiers().findServingTiers(demand).stream()

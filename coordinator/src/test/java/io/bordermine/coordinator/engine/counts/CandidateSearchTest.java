@@ -137,6 +137,7 @@ class CandidateSearchTest {
               QUOTA_SUM,
               QUOTA_SUM,
               absent,
+              List.of(),
               List.of());
       var snapshot = new TierSnapshot(sums, layout);
       long maxSurplus = absent.computeMaxSurplus();

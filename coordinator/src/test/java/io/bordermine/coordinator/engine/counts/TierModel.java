@@ -266,6 +266,7 @@ final class TierModel {
             quotaSum,
             newestQuotaSum,
             absent,
+            List.of(),
             List.of()));
   }
 
