@@ -27,8 +27,7 @@ final class LogServer {
   private static final Duration MAX_SILENCE = Duration.ofMillis(1500);
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAX_PACING_DELAY = Duration.ofSeconds(30);
-  private static final int MAX_FETCH_BYTES = 16 << 20;
-  private static final int MAX_LAG_BYTES = 2 * MAX_FETCH_BYTES;
+  private static final int MAX_LAG_BYTES = 2 * FetchLimit.MAX_BYTES;
 
   /** More than the cleaner's merges and a checkpoint add at once. */
   private static final int OVERLOAD_LAG_BYTES = 256 << 20;
@@ -49,7 +48,7 @@ final class LogServer {
   private record Follower(
       Segments segments, long missingBytes, long lastRequestNanos, long lastProgressNanos) {}
 
-  private record Call(Connection connection, LogRequest request) {}
+  private record Call(Connection connection, LogRequest request, int maxBytes) {}
 
   LogServer(NodeRuntime runtime, ReplyLog log) {
     this.loop = runtime.loop();
@@ -70,11 +69,17 @@ final class LogServer {
   }
 
   Connection.Handler acceptConnection(Connection connection) {
+    FetchLimit fetchLimit = new FetchLimit();
     return new Connection.Handler() {
       @Override
       public void onMessage(byte[] message) {
         LogPeer.decodeMessage(connection, LogRequest.parser(), message)
-            .ifPresent(request -> receiveCall(new Call(connection, request)));
+            .ifPresent(request ->
+                receiveCall(
+                    new Call(
+                        connection,
+                        request,
+                        fetchLimit.recordRequest(request.getKind(), loop.nanoTime()))));
       }
 
       @Override
@@ -180,7 +185,7 @@ final class LogServer {
                 diskExecutor,
                 () ->
                     reply
-                        .addAllRanges(readRanges(request, segment.get(), kept))
+                        .addAllRanges(readRanges(request, segment.get(), call.maxBytes(), kept))
                         .build()
                         .toByteArray())
             .exceptionally(_ -> reply.setRefused(true).build().toByteArray())
@@ -196,15 +201,13 @@ final class LogServer {
     };
   }
 
-  private List<LogRange> readRanges(LogRequest request, LogSegment segment, Map<Long, Chunk> kept)
+  private List<LogRange> readRanges(
+      LogRequest request, LogSegment segment, int maxBytes, Map<Long, Chunk> kept)
       throws IOException {
     return request.getKind() == LogRequest.Kind.REPAIR
         ? log.files.readRecord(segment, SiteVector.decode(request.getVector()).chunks().getFirst())
         : log.files.readMissingRanges(
-            segment,
-            new Segments(request.getSegmentsList()).getCopy(segment),
-            MAX_FETCH_BYTES,
-            kept);
+            segment, new Segments(request.getSegmentsList()).getCopy(segment), maxBytes, kept);
   }
 
   /** Completes when each responsive follower has all records, or 1 s after the local disk. */
