@@ -298,7 +298,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C3 | [One listing of saved results ended each leader in turn](results/c3-saved-result-listing.md) | Fixed | `RequestMemoryTest.listingHoldsOneDescriptionAtATime` |
 | C4 | [Catalog downloads, page filters and waiting queries exhausted the leader's heap](results/c4-request-memory.md) | Fixed | `RequestMemoryTest` |
 | C5 | [A slow site with a backlog blocked warm queries](queries/c5-slow-site-with-backlog.md) | Fixed | `OutdatedCountsTest.slowSiteWithABulkLoadIsHeldAndNamed` |
-| C6 | [With a site paused or off, a promised exact answer never came](queries/c6-blocked-exact-answers.md) | A converged answer is sent; the exact one's wait is a [limit](../decisions/late-sites.md#limits) | `IncrementalWorkTest.watchFollowsSummariesBeforeARefreshAndQueriesNameCountedCuts`, `OutdatedCountsTest.cutOfAnotherAnswerGivesAConvergedAndThenTheExactAnswer` |
+| C6 | [With a site paused or off, a promised exact answer never came](queries/c6-blocked-exact-answers.md) | A converged answer is sent; the exact one's wait is a [limit](../decisions/late-sites.md#limits) | `IncrementalWorkTest.watchFollowsSummariesBeforeARefreshAndQueriesNameCountedCuts`, `OutdatedCountsTest.cutOfAnotherAnswerGivesAConvergedAndThenTheExactAnswer`; expected to fail: `cutOfAnotherAnswerDoesNotBlockTheExactAnswer` |
 | C7 | [An unreadable sector was never repaired, and an empty batch blocked queries](sites/c7-site-unreadable-sector.md) | Fixed | `RecoveryTest.unreadableSectorIsRepaired` |
 | C7 | [An unreadable sector stopped a coordinator](coordinators/c7-unreadable-coordinator-files.md) | Fixed | `SingleDiskErrorTest` |
 | C8 | [Revisions of expired batches exhausted a site's heap](sites/c8-expired-revisions.md) | Fixed | `LogStoreTest.revisionsOfAnExpiredBatchLeaveTheHeap` |
@@ -338,7 +338,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C44 | [A coordinator never rejoined after a pause of a minute](coordinators/c44-closed-raft-server.md) | Fixed | `LeaderDiskTest.coordinatorWhoseIdleServerHasClosedItselfRejoins` |
 | C45 | [A copy's own delayed heartbeat withdrew it](membership/c45-delayed-heartbeat-of-a-former-process.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ReplacedMachineTest.delayedHeartbeatOfAFormerProcessWithdrawsNoCopy` |
 | C46 | [The old counts of a slow site refused a query whose result fits](queries/c46-refusal-from-lagging-counts.md) | Fixed | `OutdatedCountsTest.refusalWaitsForASlowSiteWhoseChangesMayShrinkTheResult`, `TopKSearchTest.refusalAtAnEarlierCutDoesNotEndTheSearch` |
-| C47 | [A default query waits if most of its sites are slow](queries/c47-most-sites-slow.md) | A converged answer is sent; the exact one's wait is a [limit](../decisions/late-sites.md#limits) | `OutdatedCountsTest.twoSlowSitesOfThreeGiveAConvergedAndThenTheExactAnswer` |
+| C47 | [A default query waits if most of its sites are slow](queries/c47-most-sites-slow.md) | A converged answer is sent; the exact one's wait is a [limit](../decisions/late-sites.md#limits) | `OutdatedCountsTest.twoSlowSitesOfThreeGiveAConvergedAndThenTheExactAnswer`; expected to fail: `twoSlowSitesOfThreeDoNotBlockTheExactAnswer` |
 | C51 | [Queries hung after the upgrade of a single coordinator](coordinators/c51-upgraded-queries-hang.md) | Fixed | `UnmarkedLogTest` |
 | C52 | [A removed node kept the inquiry about the epoch open](membership/c52-removed-spare-count.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.copyThatMissedTheRemovalDelaysNoWrite` |
 | C53 | [The upgrade steps stopped a site whose spare was off](membership/c53-upgrade-with-stopped-spare.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `RemovedSpareTest.spareIsRemovedAfterAReboot` |
@@ -371,6 +371,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C862 | [An idle tier is discarded after packed site processes restart](coordinators/c862-idle-tier-discarded-after-a-restart.md) | Open | None |
 | C940 | [The cleaner stopped for followers that could not catch up](coordinators/c940-cleaner-waits-for-followers.md) | Fixed | `CleanerPacingTest` |
 | C941 | [Queries below 0.05% time out after large events at 600 sites](coordinators/c941-timeouts-at-the-limits.md) | Open | None; `replay --workload limits` at full size |
+| C942 | [A coordinator behind a slow link never copied the reply log](coordinators/c942-fetch-outlasts-its-timeout.md) | Fixed | `FetchLimitTest` |
 | O1 | [An added spare never took over](membership/o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](membership/o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](coordinators/o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |

@@ -31,4 +31,4 @@ A leader that hears no site at all sends none.
 
 **Cost.** With `stopWhenConverged`, a query right after a long load at most sites ends with bounds at a cut before that load, unless it has `allowLag: none`.
 
-**Test.** `OutdatedCountsTest.twoSlowSitesOfThreeGiveAConvergedAndThenTheExactAnswer`. Its predecessor was expected to fail, and asked for an exact answer while both sites stayed slow.
+**Test.** `OutdatedCountsTest.twoSlowSitesOfThreeGiveAConvergedAndThenTheExactAnswer`. `twoSlowSitesOfThreeDoNotBlockTheExactAnswer` is expected to fail, and asks for an exact answer while both sites stay slow.

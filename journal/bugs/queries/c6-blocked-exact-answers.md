@@ -45,7 +45,7 @@ In that test no count of the published sequence ever reaches the tier, so every 
 
 With a site that is slow and not silent, the wait is that tier's one refresh. In a file load at 600 sites, that is the probable cause of [1.9 to 2.7 s](../../measurements/cold-limits.md#the-waits-in-counting-outside-the-launch) for one query of each short day.
 No option keeps all promises, so the guarantees state this as a limit. After 1.8 s the query sends a converged answer that names the site, as it does if the site is off ([late-sites.md](../../decisions/late-sites.md)).
-The test asserts that, and the exact answer once the site has arrived. Its predecessor was expected to fail, and asked for an exact answer without any count of the published sequence.
+The test asserts that, and the exact answer once the site has arrived. `cutOfAnotherAnswerDoesNotBlockTheExactAnswer` is expected to fail, and asks for an exact answer without any count of the published sequence.
 
 Cost: after an idle period the first approximate answer is older. Each change of a watched set costs a refresh. An oversized tier keeps
 its memory until it is rebuilt or evicted.

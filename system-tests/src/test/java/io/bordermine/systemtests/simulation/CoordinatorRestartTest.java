@@ -121,7 +121,7 @@ class CoordinatorRestartTest extends SimulatedClusterTest {
     cluster.startIfStopped(machine);
     runSeconds(5);
     double readRatio = (double) (cluster.sumCounter(READ_BYTES) - initialBytes) / storedBytes;
-    assertTrue(readRatio > 0 && readRatio < 0.3, "read ratio " + readRatio);
+    assertTrue(readRatio > 0 && readRatio < 0.2, "read ratio " + readRatio);
   }
 
   @Test

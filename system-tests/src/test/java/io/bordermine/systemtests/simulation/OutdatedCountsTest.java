@@ -1,7 +1,9 @@
 package io.bordermine.systemtests.simulation;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -351,14 +353,25 @@ class OutdatedCountsTest extends SimulatedClusterTest {
     abort("known bug O753: a result of 2 itemsets is refused for the expired ones");
   }
 
-  @Test
-  void twoSlowSitesOfThreeGiveAConvergedAndThenTheExactAnswer() {
+  private void delayTwoSitesOfThree() {
     startSites(3);
     insertAtEverySite("1000x tea jam");
     runQuery("10%", ALL).getExactAnswer();
     new FaultInjector(cluster).dropCounts(cluster.sites.getFirst());
     client.insertBatch(0, "tea jam");
     applyToSecondSite(SimulatedNode::pause);
+  }
+
+  @Test
+  void twoSlowSitesOfThreeDoNotBlockTheExactAnswer() {
+    delayTwoSitesOfThree();
+    AnswerStream stream = runQuery("10%", ALL);
+    expectFailure("C47", () -> assertNull(stream.error));
+  }
+
+  @Test
+  void twoSlowSitesOfThreeGiveAConvergedAndThenTheExactAnswer() {
+    delayTwoSitesOfThree();
     assertConvergedAndThenExact(List.of("site-000", "site-001"));
   }
 
@@ -498,14 +511,25 @@ class OutdatedCountsTest extends SimulatedClusterTest {
             cluster.sites.subList(0, 1));
   }
 
-  @Test
-  void cutOfAnotherAnswerGivesAConvergedAndThenTheExactAnswer() {
+  private void publishCutThatTheTierLacks() {
     startSites(3);
     insertAtEverySite("1000x tea jam");
     runQuery("10%", ALL).getExactAnswer();
     new FaultInjector(cluster).dropCounts(cluster.sites.get(1));
     client.insertBatch(1, "tea jam");
     publishLatestCut();
+  }
+
+  @Test
+  void cutOfAnotherAnswerDoesNotBlockTheExactAnswer() {
+    publishCutThatTheTierLacks();
+    AnswerStream stream = runQuery("10%", ALL);
+    expectFailure("C6", () -> assertNull(stream.error));
+  }
+
+  @Test
+  void cutOfAnotherAnswerGivesAConvergedAndThenTheExactAnswer() {
+    publishCutThatTheTierLacks();
     assertConvergedAndThenExact(SECOND_SITE);
   }
 

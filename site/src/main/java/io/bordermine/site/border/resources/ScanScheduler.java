@@ -41,7 +41,8 @@ public final class ScanScheduler {
   private final NavigableSet<Entry> updatesByUrgency = createQueue(ScanTask.URGENCY_ORDER);
   private final NavigableSet<Entry> scansByUrgency = createQueue(ScanTask.URGENCY_ORDER);
   private final List<Worker> workers = new ArrayList<>();
-  private final AtomicLong preemptionCount = new AtomicLong();
+  private final AtomicLong overtakingCount = new AtomicLong();
+  private final AtomicLong suspensionCount = new AtomicLong();
   private OptionalLong lastForegroundNanos = OptionalLong.empty();
   private long entryCount;
 
@@ -99,7 +100,11 @@ public final class ScanScheduler {
 
   /** Counts the suspensions, and the starts ahead of the oldest job of the same class. */
   long getPreemptionCount() {
-    return preemptionCount.get();
+    return getSuspensionCount() + overtakingCount.get();
+  }
+
+  long getSuspensionCount() {
+    return suspensionCount.get();
   }
 
   /** Returns whether a scan or step that a query waited for has run since {@code startNanos}. */
@@ -298,7 +303,7 @@ public final class ScanScheduler {
         return;
       }
       if (entry.task.overtakes(entriesByAge.first().task)) {
-        preemptionCount.incrementAndGet();
+        overtakingCount.incrementAndGet();
       }
       removeEntry(entry);
       entry.task.isStarted = true;
@@ -359,7 +364,7 @@ public final class ScanScheduler {
             .findAny()
             .orElseThrow();
     if (worker.isSuspended) {
-      preemptionCount.incrementAndGet();
+      suspensionCount.incrementAndGet();
     }
     try {
       while (worker.isSuspended) {

@@ -155,7 +155,7 @@ class ScanSchedulerTest {
         assertTrue(result.get());
       }
     }
-    assertTrue(shared.scans.getPreemptionCount() > 0);
+    assertTrue(shared.scans.getSuspensionCount() > 0);
   }
 
   private CompletableFuture<Integer> runOnAllThreads(
