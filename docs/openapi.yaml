@@ -507,6 +507,16 @@ paths:
           description: The release and the version of its formats
           content: {application/json: {schema: {type: object, properties: {version: {type: string}, clusterVersion: {type: integer}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/site-tokens/{site}:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      tags: [coordinator]
+      summary: Restrict the request's token to one site (administrator, or a token of several sites); 412 until an upgrade from 0.5.0 is finalized
+      responses:
+        "200":
+          description: A token that is valid only at that site, until the request's token ends
+          content: {application/json: {schema: {type: object, properties: {token: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/membership/confirm-cut:
     post:
       tags: [coordinator]
@@ -803,7 +813,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
       tags: [site]
-      summary: Resume automatic expiry after a clock jump (administrator)
+      summary: Resume automatic expiry after a clock jump (site administrator)
       responses:
         "200":
           description: The accepted time
@@ -824,7 +834,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       tags: [site]
-      summary: Purge retained batches (administrator)
+      summary: Purge retained batches (site administrator)
       parameters:
         - {name: fromDate, in: query, schema: {type: string, format: date}}
         - {name: toDate, in: query, schema: {type: string, format: date}}
@@ -839,7 +849,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
       tags: [site]
-      summary: Count the retained batches again whose dates are inside the window (administrator)
+      summary: Count the retained batches again whose dates are inside the window (site administrator)
       parameters:
         - {name: fromDate, in: query, schema: {type: string, format: date}}
         - {name: toDate, in: query, schema: {type: string, format: date}}
@@ -1521,6 +1531,7 @@ components:
       properties:
         purgedBasketCount: {type: integer, format: int64}
         purgedBatchCount: {type: integer}
+        keptBatchCount: {type: integer, description: The retained batches that stay because the token is no administrator's}
         sequence: {type: integer, format: int64}
         basketCount: {type: integer, format: int64}
         batchCount: {type: integer}

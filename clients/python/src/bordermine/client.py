@@ -38,6 +38,7 @@ from bordermine.records import (
     parse_count,
     parse_untagged_count,
 )
+from bordermine.site_tokens import SiteNodes, SiteTokens
 from bordermine.spellings import (
     check_watched_spellings,
     find_replacements,
@@ -100,8 +101,9 @@ class Client(LoadingClient, DocumentClient):
         )
         urls = [query_urls] if isinstance(query_urls, str) else query_urls
         self._coordinators = NodeGroup(self._http, urls, retry_seconds, has_leader=True)
+        tokens = SiteTokens(self._http, token, urls)
         self._sites = {
-            site: NodeGroup(self._http, node_urls, retry_seconds)
+            site: SiteNodes(self._http, node_urls, retry_seconds, site, tokens)
             for site, node_urls in (site_urls or {}).items()
         }
 

@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import logging
 import re
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
@@ -43,6 +44,8 @@ from bordermine.receipts import (
 from bordermine.records import Item, LogEntry, WriteReply, decode_names
 from bordermine.tags import format_tags
 from bordermine.transport import NodeGroup
+
+_logger = logging.getLogger("bordermine")
 
 # A site's refusal names the options of the command line.
 _OPTION_REPLACEMENTS = {
@@ -337,6 +340,12 @@ class LoadingClient:
                 drop_unset({**parameters, "dryRun": is_check}),
                 retry_seconds=CHECK_RETRY_SECONDS if is_check else None,
             )
+            if not is_check and (kept_count := reply.get("keptBatchCount")):
+                _logger.warning(
+                    "%d batches of site %s stay retained; only an administrator token purges them",
+                    kept_count,
+                    site,
+                )
             return site, reply["basketCount"]
 
         sites = sorted(self._sites) if only_site is None else [only_site]

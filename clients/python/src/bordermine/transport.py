@@ -210,7 +210,13 @@ class NodeGroup:
     ) -> httpx.Response:
         """Tell a frozen node from one that is computing."""
         result = start_task(lambda: self._http.send(request))
-        check_health = partial(self._http.get, request.url.join("/health/ready"), timeout=timeout)
+        # The client's default token may be valid beyond this node.
+        check_health = partial(
+            self._http.get,
+            request.url.join("/health/ready"),
+            headers={"Authorization": ""},
+            timeout=timeout,
+        )
         was_healthy = False
         while wait([result], _HEALTH_CHECK_INTERVAL_SECONDS).not_done:
             try:

@@ -47,23 +47,30 @@ public final class BordermineClient implements AutoCloseable {
 
   private final ClientSettings settings;
   private final HttpTransport transport;
+  private final SiteTokens siteTokens;
   private final Consumer<BordermineException> failureListener;
   private final Consumer<QueryProgress> progressListener;
   private final NodeGroup coordinators;
   private final Map<String, NodeGroup> siteNodes = new ConcurrentHashMap<>();
 
   public BordermineClient(ClientSettings settings) {
-    this(settings, new HttpTransport(settings), _ -> {}, _ -> {});
+    this(settings, new HttpTransport(settings));
+  }
+
+  private BordermineClient(ClientSettings settings, HttpTransport transport) {
+    this(settings, transport, new SiteTokens(settings, transport), _ -> {}, _ -> {});
   }
 
   private BordermineClient(
       ClientSettings settings,
       HttpTransport transport,
+      SiteTokens siteTokens,
       Consumer<BordermineException> failureListener,
       Consumer<QueryProgress> progressListener) {
     this.progressListener = progressListener;
     this.settings = settings;
     this.transport = transport;
+    this.siteTokens = siteTokens;
     this.failureListener = failureListener;
     coordinators =
         new NodeGroup(transport, settings.queryUrls(), settings.retryTimeout(), failureListener);
@@ -77,7 +84,11 @@ public final class BordermineClient implements AutoCloseable {
   /** Returns a client that shares the connections of this one, and is closed with it. */
   public BordermineClient withRetryTimeout(Duration timeout) {
     return new BordermineClient(
-        settings.withRetryTimeout(timeout), transport, failureListener, progressListener);
+        settings.withRetryTimeout(timeout),
+        transport,
+        siteTokens,
+        failureListener,
+        progressListener);
   }
 
   /**
@@ -85,7 +96,7 @@ public final class BordermineClient implements AutoCloseable {
    * {@code listener} before it retries. An exception from the listener ends the request.
    */
   public BordermineClient withFailureListener(Consumer<BordermineException> listener) {
-    return new BordermineClient(settings, transport, listener, progressListener);
+    return new BordermineClient(settings, transport, siteTokens, listener, progressListener);
   }
 
   /**
@@ -93,7 +104,7 @@ public final class BordermineClient implements AutoCloseable {
    * approximate answer and heartbeat to {@code listener}.
    */
   public BordermineClient withProgressListener(Consumer<QueryProgress> listener) {
-    return new BordermineClient(settings, transport, failureListener, listener);
+    return new BordermineClient(settings, transport, siteTokens, failureListener, listener);
   }
 
   /** Returns the sorted ids of the sites whose URL is known. */
@@ -405,10 +416,41 @@ public final class BordermineClient implements AutoCloseable {
           "the cluster has no site '%s'; its sites include %s"
               .formatted(site, settings.siteUrls().keySet().stream().sorted().limit(5).toList()));
     }
-    return siteNodes
-        .computeIfAbsent(
-            site, _ -> new NodeGroup(transport, urls, settings.retryTimeout(), failureListener))
+    return sendToSite(
+        site, siteNodes.computeIfAbsent(site, _ -> createSiteGroup(site, urls)), request, reader);
+  }
+
+  /** Sends a request to one process. If it is a node of a known site, it gets that site's token. */
+  public <T> T callProcess(URI url, ApiRequest request, ResponseReader<T> reader) {
+    for (var site : settings.siteUrls().entrySet()) {
+      if (site.getValue().contains(url)) {
+        return sendToSite(
+            site.getKey(), createSiteGroup(site.getKey(), List.of(url)), request, reader);
+      }
+    }
+    return new NodeGroup(transport, List.of(url), settings.retryTimeout(), failureListener)
         .sendRequest(() -> request, SITE_IDLE_TIMEOUT, reader);
+  }
+
+  private NodeGroup createSiteGroup(String site, List<URI> urls) {
+    return new NodeGroup(
+        transport,
+        urls,
+        settings.retryTimeout(),
+        failureListener,
+        () -> siteTokens.selectToken(site, urls));
+  }
+
+  private <T> T sendToSite(
+      String site, NodeGroup nodes, ApiRequest request, ResponseReader<T> reader) {
+    try {
+      return nodes.sendRequest(() -> request, SITE_IDLE_TIMEOUT, reader);
+    } catch (ApiException e) {
+      if (e.getCode() != ErrorCode.UNAUTHENTICATED || !siteTokens.discardToken(site)) {
+        throw e;
+      }
+      return nodes.sendRequest(() -> request, SITE_IDLE_TIMEOUT, reader);
+    }
   }
 
   @Override

@@ -27,7 +27,7 @@ final class HttpTransport implements AutoCloseable {
   private static final int MAX_ERROR_BYTES = 1 << 20;
 
   private final HttpClient httpClient;
-  private final @Nullable String token;
+  private final @Nullable String ownToken;
   private final List<URI> coordinatorUrls;
 
   /** Of the node that has last accepted a request. */
@@ -42,7 +42,7 @@ final class HttpTransport implements AutoCloseable {
       builder.sslContext(ClientTls.createContext(settings.caFile()));
     }
     httpClient = builder.build();
-    token = settings.token();
+    ownToken = settings.token();
     coordinatorUrls = settings.queryUrls();
   }
 
@@ -55,6 +55,7 @@ final class HttpTransport implements AutoCloseable {
    */
   <T> T sendRequest(
       URI nodeUrl,
+      @Nullable String token,
       ApiRequest request,
       Duration idleTimeout,
       SilentNode silentNode,
@@ -68,7 +69,7 @@ final class HttpTransport implements AutoCloseable {
       try (MonitoredExchange exchange =
           new MonitoredExchange(
               httpClient,
-              silentNode.addHeader(buildRequest(url, request)).build(),
+              silentNode.addHeader(buildRequest(url, token, request)).build(),
               idleTimeout,
               authority.equals(lastAuthority),
               () -> createSearch(authority))) {
@@ -93,6 +94,10 @@ final class HttpTransport implements AutoCloseable {
     throw new IOException("more than " + MAX_REDIRECTS + " redirects");
   }
 
+  @Nullable String getOwnToken() {
+    return ownToken;
+  }
+
   /** The search has nobody to ask unless {@code authority} is a coordinator. */
   private SuccessorSearch createSearch(String authority) {
     List<URI> peers =
@@ -101,7 +106,7 @@ final class HttpTransport implements AutoCloseable {
     for (URI peer : peers.size() < coordinatorUrls.size() ? peers : List.<URI>of()) {
       try {
         checks.add(
-            buildRequest(peer.resolve("/v1/status"), new ApiRequest("HEAD", "", null))
+            buildRequest(peer.resolve("/v1/status"), ownToken, new ApiRequest("HEAD", "", null))
                 .timeout(LEADER_CHECK_TIMEOUT)
                 .build());
       } catch (IOException | BordermineException e) {
@@ -124,7 +129,8 @@ final class HttpTransport implements AutoCloseable {
     };
   }
 
-  private HttpRequest.Builder buildRequest(URI url, ApiRequest request) throws IOException {
+  private static HttpRequest.Builder buildRequest(
+      URI url, @Nullable String token, ApiRequest request) throws IOException {
     HttpRequest.Builder builder = HttpRequest.newBuilder(url);
     if (token != null) {
       if (!url.getScheme().equals("https")

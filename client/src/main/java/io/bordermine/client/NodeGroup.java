@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ final class NodeGroup {
   private final List<URI> urls;
   private final Duration retryTimeout;
   private final Consumer<BordermineException> failureListener;
+  private final Supplier<@Nullable String> tokenSource;
   private final AtomicBoolean failureLogged = new AtomicBoolean();
 
   /** The node that last accepted a request, which saves the redirect to the leader. */
@@ -51,6 +53,17 @@ final class NodeGroup {
       List<URI> urls,
       Duration retryTimeout,
       Consumer<BordermineException> failureListener) {
+    this(transport, urls, retryTimeout, failureListener, transport::getOwnToken);
+  }
+
+  /** {@code tokenSource} is called for each attempt, which fails with it. */
+  NodeGroup(
+      HttpTransport transport,
+      List<URI> urls,
+      Duration retryTimeout,
+      Consumer<BordermineException> failureListener,
+      Supplier<@Nullable String> tokenSource) {
+    this.tokenSource = tokenSource;
     this.transport = transport;
     this.urls = urls.stream().map(url -> url.resolve("/")).toList();
     this.retryTimeout = retryTimeout;
@@ -91,6 +104,7 @@ final class NodeGroup {
         try {
           return transport.sendRequest(
               url,
+              tokenSource.get(),
               requestFactory.get(),
               idleTimeout.plus(extraIdleTime),
               silentNode,
@@ -113,6 +127,8 @@ final class NodeGroup {
           if (e.getCode() == ErrorCode.OVERLOADED) {
             delayMillis += e.getRetryAfter().toMillis();
           }
+        } catch (SiteTokens.UnavailableException e) {
+          failure = e;
         } catch (IOException e) {
           failure = describeFailure(url, e);
           if (e instanceof ReplacedNodeException replaced && urls.contains(replaced.successor)) {

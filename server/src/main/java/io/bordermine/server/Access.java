@@ -6,12 +6,14 @@ package io.bordermine.server;
  */
 public enum Access {
   PUBLIC,
-  /** A monitoring or analyst token. */
+  /** A monitoring or analyst token, or that of an administrator of a site of this process. */
   MONITORING,
   ANALYST,
   ANALYST_OR_CATALOG,
   CATALOG,
-  /** An ingestion token for the site in the path parameter {@code {site}}. */
+  /** Any token that names the site in the path parameter {@code {site}}. */
   INGESTION,
+  /** A site administrator's token that names that site. */
+  SITE_ADMINISTRATOR,
   ADMINISTRATOR
 }

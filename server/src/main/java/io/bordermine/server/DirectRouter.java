@@ -94,7 +94,10 @@ final class DirectRouter extends Handler.Wrapper {
           request,
           target.endpoint.access(),
           parameters,
-          _ -> target.handler.handleRequest(exchange));
+          token -> {
+            exchange.setToken(token);
+            target.handler.handleRequest(exchange);
+          });
     } catch (Exception | Error failure) {
       exchange.setError(failure);
     }

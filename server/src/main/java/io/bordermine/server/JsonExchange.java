@@ -3,6 +3,7 @@ package io.bordermine.server;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.bordermine.runtime.security.Token;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A request of a {@linkplain Routes#addDirect direct route}, and its reply of one JSON value. */
@@ -22,6 +24,7 @@ public final class JsonExchange {
   private final Map<String, String> pathParameters;
   private final InputStream body;
   private byte[] reply = {};
+  private @Nullable Token token;
 
   /** Serves a request on its own thread, so it may block. */
   public interface Handler {
@@ -33,6 +36,17 @@ public final class JsonExchange {
     this.response = response;
     this.pathParameters = pathParameters;
     body = Content.Source.asInputStream(request);
+  }
+
+  void setToken(@Nullable Token token) {
+    this.token = token;
+  }
+
+  /** Returns whether the admitted request needs no token, or has one of an administrator. */
+  public boolean isAdministrator() {
+    return token == null
+        || token.role() == Token.Role.ADMINISTRATOR
+        || token.role() == Token.Role.SITE_ADMINISTRATOR;
   }
 
   public String getPathParameter(String name) {

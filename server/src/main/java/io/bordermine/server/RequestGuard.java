@@ -9,9 +9,11 @@ import io.bordermine.runtime.security.Token;
 import io.bordermine.runtime.transport.ConnectionLimit;
 import io.javalin.http.Header;
 import java.net.URI;
+import java.security.cert.CertificateParsingException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -60,7 +62,7 @@ final class RequestGuard {
       checkBrowserHeaders(request, access);
     } else if (access != Access.PUBLIC) {
       token = verifyToken(request, credentials);
-      if (!hasPermission(access, token, pathParameters)) {
+      if (!hasPermission(access, token, pathParameters, credentials)) {
         action.onDenied(token);
         throw createDenial(
             "%s requires %s access, but the token is for %s"
@@ -161,18 +163,23 @@ final class RequestGuard {
   }
 
   private static boolean hasPermission(
-      Access access, Token token, Map<String, String> pathParameters) {
+      Access access, Token token, Map<String, String> pathParameters, Credentials credentials)
+      throws CertificateParsingException {
+    boolean namesSite = token.sites().contains(pathParameters.getOrDefault("site", ""));
     Token.Role role = token.role() == Token.Role.TRUSTED ? Token.Role.ANALYST : token.role();
     boolean permitted =
         switch (access) {
           case PUBLIC -> true;
-          case MONITORING -> role == Token.Role.MONITORING || role == Token.Role.ANALYST;
+          case MONITORING ->
+              role == Token.Role.MONITORING
+                  || role == Token.Role.ANALYST
+                  || (role == Token.Role.SITE_ADMINISTRATOR
+                      && !Collections.disjoint(token.sites(), credentials.getSites()));
           case ANALYST -> role == Token.Role.ANALYST;
           case ANALYST_OR_CATALOG -> role == Token.Role.ANALYST || role == Token.Role.CATALOG;
           case CATALOG -> role == Token.Role.CATALOG;
-          case INGESTION ->
-              role == Token.Role.INGESTION
-                  && token.sites().contains(pathParameters.getOrDefault("site", ""));
+          case INGESTION -> role.hasSites() && namesSite;
+          case SITE_ADMINISTRATOR -> role == Token.Role.SITE_ADMINISTRATOR && namesSite;
           case ADMINISTRATOR -> false;
         };
     return permitted || role == Token.Role.ADMINISTRATOR;

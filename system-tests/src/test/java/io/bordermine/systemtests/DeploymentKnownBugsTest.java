@@ -1,6 +1,5 @@
 package io.bordermine.systemtests;
 
-import static io.bordermine.systemtests.ClusterFixture.waitUntil;
 import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -91,46 +90,12 @@ final class DeploymentKnownBugsTest {
   }
 
   @Test
-  void tokenOfOneSiteSufficesForItsRetainedBatches() throws Exception {
-    runCommand("retained|reinsert|--site=north").assertSuccess();
-    Commands.Result result =
-        Commands.runBordermine(
-            "retained",
-            "reinsert",
-            "--site=north",
-            "--cluster=" + directory,
-            "--token-file=" + directory.resolve("tokens/ingestion-north.token"));
-    assertTrue(
-        result.exitStatus() == 0 || result.stderr().contains("PERMISSION_DENIED"), result::stderr);
-    expectFailure("S707", result::assertSuccess);
-  }
-
-  @Test
   void retirementRevokesTheCredentialsOfTheSite() throws Exception {
     Path revocations = directory.resolve("credentials/revoked.pem");
     String earlierList = Files.readString(revocations);
     runCommand("cluster|retire-site|closed").assertSuccess();
     String laterList = Files.readString(revocations);
     expectFailure("S709", () -> assertFalse(earlierList.equals(laterList), "nothing is revoked"));
-  }
-
-  @Test
-  void ingestionTokenPurgesNoRetainedBatch() throws Exception {
-    LocalDate date = today.minusDays(100);
-    insertBaskets("north", date, 50);
-    runCommand("cluster|settings|--window-days=30").assertSuccess();
-    waitUntil("the batch is retained", () -> listRetainedDates().contains(date.toString()));
-    try (var loader = SecurityTest.createClient(directory, "ingestion-north")) {
-      var _ =
-          isDenied(() ->
-              loader.getLoader("north").expirePartitions(Map.of("fromDate", date, "toDate", date)));
-    }
-    String listing = listRetainedDates();
-    expectFailure("S710", () -> assertTrue(listing.contains(date.toString()), listing));
-  }
-
-  private String listRetainedDates() throws Exception {
-    return runCommand("retained|list|--site=north").assertSuccess();
   }
 
   @Test

@@ -69,7 +69,7 @@ abstract class CredentialCommands implements Callable<Integer> {
         names = "--site",
         paramLabel = "SITE",
         split = ",",
-        description = "The sites of an ingestion token. Repeatable.")
+        description = "The sites of an ingestion or site-administrator token. Repeatable.")
     private Set<String> sites = new LinkedHashSet<>();
 
     @Option(
@@ -94,8 +94,8 @@ abstract class CredentialCommands implements Callable<Integer> {
 
     private void checkSites(ClusterConfiguration cluster) {
       checkArgument(
-          (role == Token.Role.INGESTION) != sites.isEmpty(),
-          "--role ingestion needs --site, and the other roles take none");
+          role.hasSites() != sites.isEmpty(),
+          "--role ingestion needs --site, as does site-administrator, and the other roles take none");
       List<String> siteIds = cluster.sites().stream().map(SiteConfiguration::id).toList();
       for (String site : sites) {
         checkArgument(siteIds.contains(site), "--site is '" + site + "', which is no site id");

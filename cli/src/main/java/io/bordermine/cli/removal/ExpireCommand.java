@@ -64,7 +64,9 @@ public final class ExpireCommand implements Runnable {
     Collection<Expiry> expiries =
         SiteTasks.runCommand(connection, site, Expiry::new, ExpireCommand::formatCounts);
     if (!sources.isEmpty()
-        && expiries.stream().allMatch(expiry -> expiry.batchCount + expiry.purgedBatchCount == 0)) {
+        && expiries.stream()
+            .allMatch(expiry ->
+                expiry.batchCount + expiry.purgedBatchCount + expiry.keptBatchCount == 0)) {
       System.err.printf(
           "warning: no unexpired batch has the source %s; what was loaded without --source, or before release 0.5.0, expires by date%n",
           String.join(" or ", sources));
@@ -122,6 +124,7 @@ public final class ExpireCommand implements Runnable {
     private long batchCount;
     private long purgedBasketCount;
     private long purgedBatchCount;
+    private long keptBatchCount;
 
     Expiry(String target) {
       this.target = target;
@@ -144,6 +147,12 @@ public final class ExpireCommand implements Runnable {
         batchCount = reply.batchCount();
         purgedBasketCount = reply.purgedBasketCount();
         purgedBatchCount = reply.purgedBatchCount();
+        keptBatchCount = reply.keptBatchCount();
+        if (keptBatchCount > 0) {
+          System.err.printf(
+              "warning: %d batches of site %s are outside the window, but stay retained; only an administrator token purges them%n",
+              keptBatchCount, target);
+        }
       }
       Map<String, ?> parameters = createBatchParameters();
       for (String batchId : batchIds) {
@@ -157,7 +166,7 @@ public final class ExpireCommand implements Runnable {
           purgedBatchCount++;
         } else if (reply.retained() != null) {
           System.err.printf(
-              "warning: batch %s is outside the window, but stays retained because other batches may need its receipts; name those too, or pass --force%n",
+              "warning: batch %s is outside the window, but stays retained; to purge it, use an administrator token, and name the batches that need its receipts too, or pass --force%n",
               batchId);
         }
       }

@@ -76,7 +76,8 @@ public final class NodeProcess {
     var context = new NodeContext(cluster, processId, platform, tuning, metrics);
     RoleEndpoints endpoints =
         switch (process.role()) {
-          case COORDINATOR -> RoleEndpoints.startCoordinator(context, file, dataDirectory, network);
+          case COORDINATOR ->
+              RoleEndpoints.startCoordinator(context, file, dataDirectory, network, credentials);
           case AGGREGATOR -> RoleEndpoints.startAggregator(context);
           case SITE -> RoleEndpoints.startSites(context);
         };

@@ -3,6 +3,7 @@ package io.bordermine.node.process;
 import io.bordermine.coordinator.api.QueryApi;
 import io.bordermine.coordinator.api.administration.MembershipApi;
 import io.bordermine.coordinator.api.administration.SettingsApi;
+import io.bordermine.coordinator.api.administration.SiteTokenApi;
 import io.bordermine.coordinator.api.administration.UpgradeApi;
 import io.bordermine.coordinator.api.http.LeaderRouter;
 import io.bordermine.coordinator.results.DeliveryWarmUp;
@@ -15,6 +16,7 @@ import io.bordermine.node.configuration.ProcessConfiguration;
 import io.bordermine.node.configuration.Role;
 import io.bordermine.node.warmup.LeaderWarmUp;
 import io.bordermine.protocol.wire.NodeEndpoint;
+import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.Routes;
 import io.bordermine.site.ingestion.SiteRoutes;
@@ -30,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the running components of a role give to the HTTP server.
@@ -40,7 +43,11 @@ import java.util.stream.Collectors;
 record RoleEndpoints(
     Consumer<Routes> routes, Supplier<String> notReadyReason, IntSupplier finalizedVersion) {
   static RoleEndpoints startCoordinator(
-      NodeContext context, Path clusterFile, Path dataDirectory, TcpNetwork network)
+      NodeContext context,
+      Path clusterFile,
+      Path dataDirectory,
+      TcpNetwork network,
+      @Nullable Credentials credentials)
       throws IOException {
     var services = CoordinatorServices.start(context);
     Map<String, URI> urlsById =
@@ -88,6 +95,7 @@ record RoleEndpoints(
           new SettingsApi(services.settings(), router).registerRoutes(routes);
           new UpgradeApi(services.engine(), services.settings(), router, processSource)
               .registerRoutes(routes);
+          new SiteTokenApi(credentials, services.settings(), router).registerRoutes(routes);
         },
         services::getNotReadyReason,
         services.settings()::getClusterVersion);

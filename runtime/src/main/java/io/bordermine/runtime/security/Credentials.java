@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CRLException;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -32,6 +33,7 @@ public final class Credentials {
   static final String PUBLIC_PERMISSIONS = "rw-r--r--";
 
   private static final int RELOADS_BEFORE_REPAIR = 15;
+  private static final int MAX_CACHED_TOKEN_COUNT = 1000;
   private static final Logger LOGGER = LoggerFactory.getLogger(Credentials.class);
 
   private final String processId;
@@ -40,8 +42,8 @@ public final class Credentials {
   private final X509Certificate authority;
   private final ReplaceableKeyManager keyManager = new ReplaceableKeyManager();
 
-  /** Saves a signature check for each request. Only signed tokens enter, which bounds it. */
-  private final Map<String, Token> verifiedTokens = new ConcurrentHashMap<>();
+  /** Saves a signature check for each request. */
+  private final Map<String, VerifiedToken> verifiedTokens = new ConcurrentHashMap<>();
 
   private volatile RevocationList revocations;
   private volatile SSLContext acceptingSslContext;
@@ -139,12 +141,32 @@ public final class Credentials {
    * checks the expiry.
    */
   public Optional<Token> verifyToken(String text) {
-    Optional<Token> token = Optional.ofNullable(verifiedTokens.get(text));
+    Optional<VerifiedToken> token = Optional.ofNullable(verifiedTokens.get(text));
     if (token.isEmpty()) {
-      token = Token.verify(text, authority.getPublicKey());
-      token.ifPresent(claims -> verifiedTokens.put(text, claims));
+      token = VerifiedToken.parseText(text, authority);
+      token.ifPresent(verified -> cacheToken(text, verified));
     }
-    return token.filter(claims -> !revocations.contains(claims.serial()));
+    return token
+        .filter(verified -> verified.isTrusted(revocations, Instant.now()))
+        .map(VerifiedToken::claims);
+  }
+
+  /** Each command of an administrator brings a new site token. */
+  private void cacheToken(String text, VerifiedToken token) {
+    if (verifiedTokens.size() >= MAX_CACHED_TOKEN_COUNT) {
+      verifiedTokens.clear();
+    }
+    verifiedTokens.put(text, token);
+  }
+
+  /** Returns the text of a site token. Nodes accept it only if this process is a coordinator. */
+  public String signSiteToken(Token claims) throws GeneralSecurityException {
+    return keyManager.signSiteToken(claims);
+  }
+
+  /** Returns the sites that the own certificate names. */
+  public Set<String> getSites() throws CertificateParsingException {
+    return NodeIdentity.fromCertificate(getCertificate()).sites();
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.bordermine.runtime.security;
 
 import java.net.Socket;
+import java.security.GeneralSecurityException;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
@@ -24,6 +25,11 @@ final class ReplaceableKeyManager extends X509ExtendedKeyManager {
 
   X509Certificate getCertificate() {
     return keys.getLast().certificate();
+  }
+
+  String signSiteToken(Token claims) throws GeneralSecurityException {
+    CertifiedKey newest = keys.getLast();
+    return VerifiedToken.signSiteToken(claims, newest.key(), newest.certificate());
   }
 
   @Override

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The claims of a bearer token, whose text is {@code bm1.ROLE.SITES.SERIAL[.EXPIRY].SIGNATURE}.
  * Only the signature is secret.
  *
- * @param sites the sites of an ingestion token; otherwise empty
+ * @param sites empty unless the role {@linkplain Role#hasSites has sites}
  * @param expiryTime the first instant at which the token is invalid, in whole seconds; null if it
  *     does not expire
  */
@@ -43,6 +43,15 @@ public record Token(Role role, Set<String> sites, BigInteger serial, @Nullable I
     return expiryTime != null && !now.isBefore(expiryTime);
   }
 
+  /** Returns these claims for {@code site} alone. They keep the serial number and the expiry. */
+  public Token restrictToSite(String site) {
+    return new Token(
+        role == Role.ADMINISTRATOR ? Role.SITE_ADMINISTRATOR : role,
+        Set.of(site),
+        serial,
+        expiryTime);
+  }
+
   /** What the bearer may do. */
   public enum Role {
     MONITORING,
@@ -51,27 +60,33 @@ public record Token(Role role, Set<String> sites, BigInteger serial, @Nullable I
     TRUSTED,
     INGESTION,
     CATALOG,
+    /** An administrator at the token's sites, without access to a coordinator. */
+    SITE_ADMINISTRATOR,
     ADMINISTRATOR;
+
+    public boolean hasSites() {
+      return this == INGESTION || this == SITE_ADMINISTRATOR;
+    }
 
     @Override
     public String toString() {
-      return name().toLowerCase(Locale.ROOT);
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
   }
 
-  String sign(PrivateKey authorityKey) throws GeneralSecurityException {
+  String sign(PrivateKey key) throws GeneralSecurityException {
     String siteField = String.join(SITE_SEPARATOR, new TreeSet<>(sites));
     String claims =
         String.join(".", FORMAT_VERSION, role.toString(), siteField, serial.toString(16))
             + (expiryTime == null ? "" : "." + expiryTime.getEpochSecond());
     Signature signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
-    signature.initSign(authorityKey);
+    signature.initSign(key);
     signature.update(claims.getBytes(UTF_8));
     return claims + "." + Base64.getUrlEncoder().withoutPadding().encodeToString(signature.sign());
   }
 
-  /** Returns the claims of {@code text} if the authority signed it. */
-  static Optional<Token> verify(String text, PublicKey authorityKey) {
+  /** Returns the claims of {@code text} if the owner of {@code key} signed it. */
+  static Optional<Token> verify(String text, PublicKey key) {
     String[] fields = text.split("\\.", -1);
     boolean hasExpiry = fields.length == 6;
     if ((fields.length != 5 && !hasExpiry) || !fields[0].equals(FORMAT_VERSION)) {
@@ -79,12 +94,12 @@ public record Token(Role role, Set<String> sites, BigInteger serial, @Nullable I
     }
     try {
       Signature signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
-      signature.initVerify(authorityKey);
+      signature.initVerify(key);
       signature.update(text.substring(0, text.lastIndexOf('.')).getBytes(UTF_8));
       if (!signature.verify(Base64.getUrlDecoder().decode(fields[fields.length - 1]))) {
         return Optional.empty();
       }
-      Role role = Role.valueOf(fields[1].toUpperCase(Locale.ROOT));
+      Role role = Role.valueOf(fields[1].toUpperCase(Locale.ROOT).replace('-', '_'));
       Set<String> sites =
           fields[2].isEmpty()
               ? Set.of()

@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -145,14 +146,13 @@ final class PartitionHandlers {
             ? allDates || !sources.isEmpty()
             : hasBothDates(parameters) && !allDates,
         "pass both fromDate and toDate, or allDates=true, or only a source");
-    var expiry =
-        new PartitionExpiry(
-            range,
-            sources,
-            parameters.parseFlag("force"),
-            parameters.parseFlag("dryRun"),
-            parameters.parseFence());
-    return site.expirePartitions(expiry);
+    boolean force = parameters.parseFlag("force");
+    boolean dryRun = parameters.parseFlag("dryRun");
+    Fence fence = parameters.parseFence();
+    return site.getFirstReinsertableDay()
+        .thenApply(day -> exchange.isAdministrator() ? OptionalInt.empty() : OptionalInt.of(day))
+        .thenCompose(day ->
+            site.expirePartitions(new PartitionExpiry(range, sources, force, dryRun, fence, day)));
   }
 
   static CompletableFuture<?> adoptBatches(IngestionService site, JsonExchange exchange) {

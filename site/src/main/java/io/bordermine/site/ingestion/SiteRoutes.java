@@ -111,19 +111,19 @@ public final class SiteRoutes {
     routes.addDirect(
         "POST",
         SITE_PATH + "/clock/confirm",
-        Access.ADMINISTRATOR,
+        Access.SITE_ADMINISTRATOR,
         routeToPrimary(SiteRoutes::confirmClock));
     routes.addDirect(
         "GET", RETAINED_PATH, Access.INGESTION, routeToPrimary(RetentionHandlers::listDates));
     routes.addDirect(
         "POST",
         RETAINED_PATH + "/reinsert",
-        Access.ADMINISTRATOR,
+        Access.SITE_ADMINISTRATOR,
         routeToPrimary(RetentionHandlers::reinsertBatches));
     routes.addDirect(
         "DELETE",
         RETAINED_PATH,
-        Access.ADMINISTRATOR,
+        Access.SITE_ADMINISTRATOR,
         routeToPrimary(RetentionHandlers::purgeBatches));
   }
 
@@ -252,7 +252,8 @@ public final class SiteRoutes {
             parameters.parseFlag("force"),
             Set.copyOf(parameters.getValues("ignore")),
             Set.copyOf(parameters.getValues("ignorePrefix")),
-            parameters.parseFence());
+            parameters.parseFence(),
+            exchange.isAdministrator());
     return site.expireBatch(expiry).thenApply(SiteRoutes::formatReply);
   }
 

@@ -3,6 +3,7 @@ package io.bordermine.site.partitions;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.wire.Transition;
 import java.io.IOException;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -13,31 +14,40 @@ import org.jspecify.annotations.Nullable;
  * @param sources selects only their batches, unless it is empty
  * @param force whether a source may take receipts with it that other batches have also brought
  * @param fence selects only the batches before it
+ * @param firstWindowDay present unless the client may purge: the retained batches before that day
+ *     are then kept, and later ones are refused
  */
 public record PartitionExpiry(
-    DayRange range, Set<String> sources, boolean force, boolean dryRun, @Nullable Fence fence) {
+    DayRange range,
+    Set<String> sources,
+    boolean force,
+    boolean dryRun,
+    @Nullable Fence fence,
+    OptionalInt firstWindowDay) {
   /** Bounds the memory of one group, and the time for which other writes wait. */
   private static final int MAX_GROUP_BATCHES = 20_000;
 
-  /** What has left the window, and which retained batches have been purged. */
+  /** What has left the window, and which retained batches have been purged or kept. */
   public record Result(
       long sequence,
       long basketCount,
       int batchCount,
       long purgedBasketCount,
-      int purgedBatchCount) {
+      int purgedBatchCount,
+      int keptBatchCount) {
     public Result add(Result later) {
       return new Result(
           later.sequence,
           basketCount + later.basketCount,
           batchCount + later.batchCount,
           purgedBasketCount + later.purgedBasketCount,
-          purgedBatchCount + later.purgedBatchCount);
+          purgedBatchCount + later.purgedBatchCount,
+          later.keptBatchCount);
     }
   }
 
   public PartitionExpiry(DayRange range, Set<String> sources, boolean force, boolean dryRun) {
-    this(range, sources, force, dryRun, null);
+    this(range, sources, force, dryRun, null, OptionalInt.empty());
   }
 
   /** Returns false if the expiry must be applied again for further batches. */
@@ -58,14 +68,18 @@ public record PartitionExpiry(
                 log.index.findRetainedInserts(range.firstDay(), range.lastDay(), Integer.MAX_VALUE))
             .filter(sequence -> selectsBatch(log.index.getHeader(sequence)))
             .toArray();
+    firstWindowDay.ifPresent(day ->
+        LongStream.of(retainedSequences)
+            .forEach(sequence -> RetentionPlan.checkKeptBatch(log.index.getHeader(sequence), day)));
+    long[] purgedSequences = firstWindowDay.isPresent() ? new long[0] : retainedSequences;
     fences.checkExpiry(fence, sequences);
-    fences.checkExpiry(fence, retainedSequences);
+    fences.checkExpiry(fence, purgedSequences);
     long basketCount = checkBatches(log, sequences);
-    long purgedBasketCount = checkBatches(log, retainedSequences);
+    long purgedBasketCount = checkBatches(log, purgedSequences);
     if (!dryRun) {
       fences.history().addEvent(FenceHistory.Kind.REMOVAL, range, fence);
       LongStream.of(sequences).mapToObj(log.index::getHeader).forEach(log::addExpiry);
-      LongStream.of(retainedSequences)
+      LongStream.of(purgedSequences)
           .mapToObj(log.index::getHeader)
           .forEach(insert -> log.addTransition(insert, Transition.TRANSITION_PURGE));
     }
@@ -74,7 +88,8 @@ public record PartitionExpiry(
         basketCount,
         sequences.length,
         purgedBasketCount,
-        retainedSequences.length);
+        purgedSequences.length,
+        retainedSequences.length - purgedSequences.length);
   }
 
   /** Throws for shared receipts, or returns the number of baskets in the batches. */

@@ -1,5 +1,7 @@
 package io.bordermine.site.partitions;
 
+import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.wire.Transition;
 import java.io.IOException;
@@ -65,5 +67,19 @@ public record RetentionPlan(Transition transition, DayRange range) {
   private static int findPartDay(PartitionLog log, String partId, int fallbackDay) {
     RecordHeader part = log.index.findInsert(partId);
     return part == null || log.isExpired(part) ? fallbackDay : part.epochDay();
+  }
+
+  /**
+   * Refuses the expiry of a retained batch by a client that may not purge it, unless its date is
+   * before the window. Inside it, the next write to that date would reinsert the batch.
+   */
+  static void checkKeptBatch(RecordHeader insert, int firstWindowDay) {
+    if (insert.epochDay() >= firstWindowDay) {
+      throw new BordermineException(
+          ErrorCode.PERMISSION_DENIED,
+          ("batch %s of %s is retained and inside the window again, so its expiry would purge it, and nothing has"
+                  + " expired; use an administrator token, or repeat the request after `retained reinsert`")
+              .formatted(insert.batchId(), DayRange.toDate(insert.epochDay())));
+    }
   }
 }

@@ -136,19 +136,25 @@ public final class WritePlanner {
    * {@code ignored}.
    *
    * @param firstWindowDay the first epoch day that a reinsertion would count again
+   * @param mayPurge if false, a retained batch is kept or refused
    */
   public WriteResult expireBatch(
       RecordHeader insert,
       boolean force,
       Predicate<String> ignored,
       int firstWindowDay,
-      @Nullable Fence fence)
+      @Nullable Fence fence,
+      boolean mayPurge)
       throws IOException {
     Validation.checkArgument(
         !Erasures.isErasure(insert),
         "batch " + insert.batchId() + " records an erasure, and never expires");
     fences.checkBatchExpiry(fence, insert, force);
     RecordHeader retain = log.index.findRetention(insert.getSequence());
+    if (retain != null && !mayPurge) {
+      RetentionPlan.checkKeptBatch(insert, firstWindowDay);
+      return WriteResult.of(retain).asRepeatOfRetention(WriteResult.Retained.KEPT);
+    }
     try {
       if (!force) {
         new SharedReceipts(log).checkExpiry(insert, other -> ignored.test(other.batchId()));

@@ -26,7 +26,7 @@ public record WriteResult(
   /** What an expiry has done with a batch that the automatic window had retained. */
   public enum Retained {
     PURGED,
-    /** It stays retained, because it has shared receipts or they cannot be checked. */
+    /** It stays retained, because of its shared receipts, or as the client is no administrator. */
     KEPT
   }
 

@@ -142,7 +142,12 @@ final class WriteGroup {
         WindowSettings.decode(copy.coordinatorRecord().getSettings()).computeFirstDay(timeMillis);
     return _ ->
         planner.expireBatch(
-            insert, expiry.force(), expiry::ignoresBatch, firstWindowDay, expiry.fence());
+            insert,
+            expiry.force(),
+            expiry::ignoresBatch,
+            firstWindowDay,
+            expiry.fence(),
+            expiry.mayPurge());
   }
 
   /** Makes the records durable, and returns the callbacks that the event loop must run. */

@@ -36,16 +36,18 @@ public sealed interface WriteRequest {
    * @param force whether it may remove receipts that other unexpired batches have also brought
    * @param ignoredBatchIds those of them that the client is expiring too
    * @param ignoredPrefixes the starts of the ids of further such batches
+   * @param mayPurge whether the client may delete a retained batch
    */
   record Expiry(
       String batchId,
       boolean force,
       Set<String> ignoredBatchIds,
       Set<String> ignoredPrefixes,
-      @Nullable Fence fence)
+      @Nullable Fence fence,
+      boolean mayPurge)
       implements WriteRequest {
     public Expiry(String batchId, boolean force, Set<String> ignoredBatchIds) {
-      this(batchId, force, ignoredBatchIds, Set.of(), null);
+      this(batchId, force, ignoredBatchIds, Set.of(), null, true);
     }
 
     boolean ignoresBatch(String otherId) {

@@ -628,7 +628,7 @@ class LoadContractTest {
           "tea");
     }
     PartitionExpiry.Result result = site.site.waitFor(site.submitExpiry(DayRange.ALL));
-    assertEquals(new PartitionExpiry.Result(site.getSequence(), 6, 21_915, 0, 0), result);
+    assertEquals(new PartitionExpiry.Result(site.getSequence(), 6, 21_915, 0, 0, 0), result);
     assertEquals(List.of(), site.listPartitions());
   }
 

@@ -235,7 +235,7 @@ class RetentionTest {
     expireEarly();
     site.assertRefused(ErrorCode.BATCH_CONFLICT, expireSources("first"));
     PartitionExpiry.Result result = site.waitFor(expireSources("first", "second"));
-    assertEquals(new PartitionExpiry.Result(result.sequence(), 0, 0, 1, 2), result);
+    assertEquals(new PartitionExpiry.Result(result.sequence(), 0, 0, 1, 2, 0), result);
     window.reinsertAll();
     assertWindow();
   }

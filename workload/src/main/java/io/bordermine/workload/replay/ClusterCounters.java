@@ -1,7 +1,6 @@
 package io.bordermine.workload.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.toMap;
 
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
@@ -44,14 +43,7 @@ public final class ClusterCounters implements AutoCloseable {
 
   public ClusterCounters(List<ProcessEntry> processes, ClientSettings settings) {
     this.processes = processes;
-    client =
-        new BordermineClient(
-            new ClientSettings(
-                settings.queryUrls(),
-                processes.stream().collect(toMap(ProcessEntry::id, entry -> List.of(entry.url()))),
-                settings.token(),
-                settings.caFile(),
-                Duration.ZERO));
+    client = new BordermineClient(settings.withRetryTimeout(Duration.ZERO));
   }
 
   /**
@@ -65,8 +57,8 @@ public final class ClusterCounters implements AutoCloseable {
   }
 
   public String fetchMetrics(ProcessEntry process) {
-    return client.callSite(
-        process.id(),
+    return client.callProcess(
+        process.url(),
         ApiRequest.createGet("/metrics"),
         body -> new String(body.readAllBytes(), UTF_8));
   }
