@@ -31,8 +31,13 @@ final class IdNormalization {
   private int size;
 
   IdNormalization(IdFields fields) {
+    this(fields, fields.hasTime());
+  }
+
+  /** Without {@code hasTime}, a time field is normalized like text. */
+  IdNormalization(IdFields fields, boolean hasTime) {
     this.fields = fields;
-    hasTime = fields.hasTime();
+    this.hasTime = hasTime;
     order = fields.computeOrder();
   }
 

@@ -69,6 +69,15 @@ public record ReceiptKeys(
     return normalization.normalizeId(bytes, 0, bytes.length) ? normalization.getText() : id;
   }
 
+  /** Returns the key of {@code id} in release 0.5.0, which normalizes a time field like text. */
+  public static long computeTextKey(String id, IdFields fields) {
+    byte[] bytes = id.getBytes(UTF_8);
+    var normalization = new IdNormalization(fields, false);
+    return normalization.normalizeId(bytes, 0, bytes.length)
+        ? normalization.computeHash()
+        : BasketHashes.hashIds(PackedNames.of(new String[] {id}))[0];
+  }
+
   /** Returns the {@link #valueCount} of the ids of two lists together. */
   public static int combineCounts(int first, int second) {
     return first == 0 || first == second ? second : second == 0 ? first : UNEQUAL_COUNTS;

@@ -25,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -142,6 +143,7 @@ public final class ErasurePlan {
     Erasure.Builder erasure = Erasure.newBuilder();
     record Spelling(String id, IdFields fields) {}
     Set<Spelling> spellings = new HashSet<>();
+    Set<Long> keys = new TreeSet<>();
     SortedMap<RecordHeader, IntList> indexesByInsert =
         new TreeMap<>(Comparator.comparingLong(RecordHeader::getSequence));
     for (Match match : matches) {
@@ -153,9 +155,12 @@ public final class ErasurePlan {
       if (match.fields.size() <= 1 && match.id.indexOf(ReceiptKeys.SEPARATOR) >= 0) {
         erasure.addUnnamedIds(match.id);
       } else {
-        erasure.addKeys(match.key);
+        keys.add(match.key);
+        // A primary of release 0.5.0, as after a rollback, compares only its own keys.
+        keys.add(ReceiptKeys.computeTextKey(match.id, match.fields));
       }
     }
+    erasure.addAllKeys(keys);
     List<Revision> revisions = new ArrayList<>();
     List<RecordHeader> waitingParts = new ArrayList<>();
     List<RecordHeader> retained = new ArrayList<>();

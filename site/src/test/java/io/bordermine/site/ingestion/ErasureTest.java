@@ -9,11 +9,13 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
+import io.bordermine.counting.PackedNames;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.batch.IdFields;
+import io.bordermine.site.batch.ReceiptKeys;
 import io.bordermine.site.log.LogBackup;
 import io.bordermine.site.log.LogSettings;
 import io.bordermine.site.log.StoredItems;
@@ -34,6 +36,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ErasureTest {
   private static final String INSERT = "date=2026-03-02&operation=insert";
@@ -235,6 +239,20 @@ class ErasureTest {
     assertEquals("skipped 1, voided 1", loader.writeBatch(till + "replace=true", "001=secret"));
     loader.writeBatch(till + "replaceDates=true", "01=rye");
     assertEquals(List.of("rye"), StoredItems.readWindow(site.primary));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2026-03-02T10:41:00+0100", "20260302T094100Z", "20260302"})
+  void recordAlsoHasTheKeyOfTheReleaseBefore(String time) {
+    loader.writeBatch(INSERT + "&idFields=sold:time,till", time + ",3=secret");
+    eraseReceipt("till=3,sold=" + time, false);
+    // Release 0.5.0 gives a time field the key of a text field.
+    PackedNames ids = PackedNames.of(new String[] {time + ReceiptKeys.SEPARATOR + "3"});
+    long expected = ReceiptKeys.of(ids, new IdFields(List.of("sold", "till"))).keys()[0];
+    int epochDay = DayRange.toEpochDay(LocalDate.of(2026, 3, 2));
+    RecordHeader record =
+        site.primary.getLog().getIndex().getErasures().listRecords(epochDay).getFirst();
+    assertTrue(record.fields().getErasure().getKeysList().contains(expected));
   }
 
   @Test
