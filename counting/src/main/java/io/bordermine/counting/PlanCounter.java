@@ -6,18 +6,23 @@ import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * Counts the tracked itemsets and the candidates of one plan. Reuse an instance: it caches the
- * dictionary codes of the plan's items.
+ * dictionary codes of the plan's items until {@link #releaseCodes}. Thread-safe.
  */
 public final class PlanCounter {
   private final Plan plan;
   private final ItemDictionary dictionary;
 
-  /** The dictionary code of each rank. */
-  final int[] codes;
+  /** The dictionary code of each rank. It is valid while {@link #holderCount} is positive. */
+  int[] codes = {};
+
+  /** The running scans, and the owner until it releases the codes. */
+  private int holderCount;
 
   /** Weak, because the copies take a step at about the same time, and only once. */
   private WeakReference<PreparedStep> lastStep = new WeakReference<>(null);
@@ -25,23 +30,56 @@ public final class PlanCounter {
   public PlanCounter(Plan plan, ItemDictionary dictionary) {
     this.plan = plan;
     this.dictionary = dictionary;
-    int[] itemCodes = dictionary.encodeNames(plan.getItemNames().toArray(new String[0]));
-    this.codes = new int[itemCodes.length + 1];
-    System.arraycopy(itemCodes, 0, codes, 1, itemCodes.length);
+    retainCodes();
+  }
+
+  private synchronized void retainCodes() {
+    if (holderCount++ == 0) {
+      int[] itemCodes = dictionary.encodeNames(plan.getItemNames().toArray(new String[0]));
+      codes = new int[itemCodes.length + 1];
+      System.arraycopy(itemCodes, 0, codes, 1, itemCodes.length);
+    }
+  }
+
+  /**
+   * Lets the dictionary reuse the codes once the running scans have ended. Call it at most once. A
+   * later scan is still right, because it encodes the names again.
+   */
+  public synchronized void releaseCodes() {
+    if (--holderCount == 0) {
+      dictionary.addReferences(codes, -1);
+      lastStep.clear();
+    }
+  }
+
+  private <T> T runScan(List<Segment> segments, ScanContext context, Function<Scan, T> reader) {
+    return useCodes(() -> reader.apply(new Scan(segments, dictionary, context)));
+  }
+
+  /** {@code task} must create its source, whose arrays have an element for each code. */
+  private <T> T useCodes(Supplier<T> task) {
+    retainCodes();
+    try {
+      return task.get();
+    } finally {
+      releaseCodes();
+    }
   }
 
   /** Counts all tracked itemsets and untracked items, and sends the candidates to {@code sink}. */
   public PlanCounts count(List<Segment> segments, CandidateSink sink, ScanContext context) {
-    return countPlan(new Scan(segments, dictionary, context), sink);
+    return runScan(segments, context, scan -> countPlan(scan, sink));
   }
 
   /** Does the same for the baskets that {@code filter} makes of {@code segments}. */
   public PlanCounts count(
       List<Segment> segments, ScopeFilter filter, CandidateSink sink, ScanContext context) {
-    ValuePairs pairs = hasExpandedPair() ? null : filter.countValuePairs(segments, context);
-    return pairs != null
-        ? countPlan(pairs, sink)
-        : filter.readFiltered(segments, context, filtered -> count(filtered, sink, context));
+    return useCodes(() -> {
+      ValuePairs pairs = hasExpandedPair() ? null : filter.countValuePairs(segments, context);
+      return pairs != null
+          ? countPlan(pairs, sink)
+          : filter.readFiltered(segments, context, filtered -> count(filtered, sink, context));
+    });
   }
 
   private PlanCounts countPlan(ItemsetSource scan, CandidateSink sink) {
@@ -52,7 +90,7 @@ public final class PlanCounter {
 
   /** Returns the counts of the items that the plan lacks, by dictionary code. */
   public CountList countUntrackedItems(List<Segment> segments, ScanContext context) {
-    return listUntrackedItems(new Scan(segments, dictionary, context));
+    return runScan(segments, context, this::listUntrackedItems);
   }
 
   private CountList listUntrackedItems(ItemsetSource scan) {
@@ -81,8 +119,8 @@ public final class PlanCounter {
       List<Segment> segments,
       CandidateSink sink,
       ScanContext context) {
-    return countStep(
-        prepareStep(expansions, trackedIndexes), new Scan(segments, dictionary, context), sink);
+    return runScan(
+        segments, context, scan -> countStep(prepareStep(expansions, trackedIndexes), scan, sink));
   }
 
   private synchronized PreparedStep prepareStep(BitSet expansions, int[] trackedIndexes) {
@@ -98,10 +136,14 @@ public final class PlanCounter {
   public CountList countCandidates(
       long[] candidateKeys, List<Segment> segments, ScanContext context) {
     CandidateCollector collector = new CandidateCollector(0);
-    countStep(
-        new PreparedStep(new BitSet(), plan, codes, new int[0], candidateKeys),
-        new Scan(segments, dictionary, context),
-        collector);
+    runScan(
+        segments,
+        context,
+        scan ->
+            countStep(
+                new PreparedStep(new BitSet(), plan, codes, new int[0], candidateKeys),
+                scan,
+                collector));
     return collector.getCandidates();
   }
 
@@ -110,14 +152,19 @@ public final class PlanCounter {
    */
   public void countRows(
       IntPredicate parents, List<Segment> segments, CandidateSink sink, ScanContext context) {
-    countScope(
-        new Scan(segments, dictionary, context), new ScanScope.Complete(plan, parents), sink);
+    runScan(
+        segments, context, scan -> countScope(scan, new ScanScope.Complete(plan, parents), sink));
   }
 
   /** Returns the count of each item id of the plan. */
   public int[] countItems(List<Segment> segments, ScanContext context) {
-    int[] itemCounts = new Scan(segments, dictionary, context).countItems();
-    return Arrays.stream(codes, 1, codes.length).map(code -> itemCounts[code]).toArray();
+    return runScan(
+        segments,
+        context,
+        scan -> {
+          int[] itemCounts = scan.countItems();
+          return Arrays.stream(codes, 1, codes.length).map(code -> itemCounts[code]).toArray();
+        });
   }
 
   private PlanCounts countStep(PreparedStep step, Scan scan, CandidateSink sink) {

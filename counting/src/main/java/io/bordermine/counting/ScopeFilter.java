@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Applies the item mapping and the required items and groups of a scope to segments. Thread-safe.
  */
 public final class ScopeFilter {
+  /** A tree's entry, a string without its characters, and two array elements. */
+  private static final int BYTES_PER_MAPPED_ITEM = 96;
+
   private static final WeakCache<ItemMapping, PackedMapping> PACKED_MAPPINGS =
       new WeakCache<>(mapping -> PackedMapping.of(mapping.getValuesByItem()));
 
@@ -62,6 +65,17 @@ public final class ScopeFilter {
             ? PackedMapping.of(Map.of())
             : PACKED_MAPPINGS.getValue(scope.mapping());
     valueCodes = dictionary.encodeNames(packed.values());
+  }
+
+  /** Estimates the heap of the scope's mapping, which filters of other scopes may share. */
+  public long estimateMappingBytes() {
+    return (long) BYTES_PER_MAPPED_ITEM * packed.items().size()
+        + 2L * packed.items().getBytes().length;
+  }
+
+  /** Estimates the heap of this filter's own table of codes. */
+  public long estimateTableBytes() {
+    return scope.mapping() == null ? 0 : (long) Integer.BYTES * dictionary.size();
   }
 
   public PlanScope getScope() {

@@ -18,6 +18,8 @@ public record SiteServices(List<SiteNode> nodes, SharedResources shared) {
   public static SiteServices start(NodeContext context) throws IOException {
     List<SiteConfiguration> sites = context.cluster().listHostedSites(context.processId());
     var shared = new SharedResources(context.tuning().border());
+    // The first heartbeat of a copy already reports the capacity of the whole process.
+    sites.forEach(site -> shared.budgetShares.updateShare(site.id(), 0));
     List<SiteNode> nodes = new ArrayList<>();
     for (SiteConfiguration site : sites) {
       SiteNode node =

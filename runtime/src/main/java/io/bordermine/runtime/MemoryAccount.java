@@ -1,8 +1,10 @@
 package io.bordermine.runtime;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,34 @@ public final class MemoryAccount {
     public void setUsedBytes(long byteCount) {
       synchronized (MemoryAccount.this) {
         addBytes(byteCount - usedBytes);
+      }
+    }
+
+    public long getUsedBytes() {
+      synchronized (MemoryAccount.this) {
+        return usedBytes;
+      }
+    }
+
+    /** Reports a change of the size of a structure that enforces its own limit. */
+    public void addUsedBytes(long change) {
+      synchronized (MemoryAccount.this) {
+        addBytes(change);
+      }
+    }
+
+    /** Waits until {@code change} fits. Smaller ones overtake it. Returns false at the timeout. */
+    public boolean tryAddBytes(long change, Duration timeout) throws InterruptedException {
+      long endNanos = System.nanoTime() + timeout.toNanos();
+      synchronized (MemoryAccount.this) {
+        while (!tryAddBytes(change)) {
+          long remainingNanos = endNanos - System.nanoTime();
+          if (remainingNanos <= 0) {
+            return false;
+          }
+          TimeUnit.NANOSECONDS.timedWait(MemoryAccount.this, remainingNanos);
+        }
+        return true;
       }
     }
 

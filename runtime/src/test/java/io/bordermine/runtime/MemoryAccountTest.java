@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +36,18 @@ class MemoryAccountTest {
     assertTrue(second.tryAddBytes(-990));
     assertTrue(second.tryAddBytes(40));
     assertFalse(second.tryAddBytes(1));
+  }
+
+  @Test
+  void timedWaitEndsWithTheReleaseOrTheTimeout() throws Exception {
+    first.setUsedBytes(400);
+    second.setUsedBytes(200);
+    assertFalse(second.tryAddBytes(200, Duration.ofMillis(1)));
+    var admission = new FutureTask<>(() -> second.tryAddBytes(200, Duration.ofHours(1)));
+    Thread.ofPlatform().start(admission);
+    first.addUsedBytes(-100);
+    assertTrue(admission.get());
+    assertEquals(400, second.getUsedBytes());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.bordermine.cli.ingest;
 
+import io.bordermine.site.border.resources.ProcessMemory;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.client.BordermineClient;
@@ -41,7 +42,7 @@ final class InProcessSites implements AutoCloseable {
   private final BordermineClient client;
 
   private static final class Host {
-    final SiteRoutes routes = new SiteRoutes(new ItemDictionary());
+    final SiteRoutes routes = new SiteRoutes(new ItemDictionary(), new ProcessMemory(Runtime.getRuntime().maxMemory()));
     final HttpServer server = HttpServer.startOnLoopback(routes::registerRoutes);
     final TcpNetwork network = new TcpNetwork("cluster", null, 1);
     final Map<String, IngestionService> services = new HashMap<>();

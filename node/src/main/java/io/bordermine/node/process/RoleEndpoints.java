@@ -129,7 +129,7 @@ record RoleEndpoints(
 
   static RoleEndpoints startSites(NodeContext context) throws IOException {
     var services = SiteServices.start(context);
-    var routes = new SiteRoutes(services.shared().getDictionary());
+    var routes = new SiteRoutes(services.shared().getDictionary(), services.shared().memory);
     services.nodes().forEach(node -> routes.addSite(node.getIngestion(), node::getLoadedSequence));
     return new RoleEndpoints(
         routes::registerRoutes, services::getNotReadyReason, services::getFinalizedVersion);

@@ -122,6 +122,7 @@ public final class BorderService {
     SitePosition committed = closed ? null : observeCommittedPosition();
     if (committed != null) {
       updateBudgetShare();
+      settings.shared().chargeItems();
       if (!runner.maintenance.runMaintenance(committed)) {
         scheduleMaintenance();
       }
@@ -129,13 +130,10 @@ public final class BorderService {
   }
 
   private void updateBudgetShare() {
-    settings.shared().memory.observeCopyCount(settings.shared().budgetShares.getCopyCount());
+    SharedResources shared = settings.shared();
     runner.budget.setShare(
-        settings
-            .shared()
-            .budgetShares
-            .updateShare(settings.site(), observedPosition.getBasketCount()),
-        settings.shared().budgetShares.getCopyCount());
+        shared.budgetShares.updateShare(settings.site(), observedPosition.getBasketCount()));
+    shared.memory.observeCopyCount(shared.budgetShares.getCopyCount());
   }
 
   private void handleLogChange() {

@@ -63,7 +63,12 @@ final class TaskRunner {
       LongConsumer chainRequester) {
     SharedResources shared = settings.shared();
     window = new Window(log, shared.dictionary, shared.tuning, metrics);
-    budget = new MemoryBudget(settings.memoryBudgetBytes(), runtime.parallelism(), shared.tuning);
+    budget =
+        new MemoryBudget(
+            settings.memoryBudgetBytes(),
+            shared.budgetShares::getCopyCount,
+            runtime.parallelism(),
+            shared.tuning);
     CopyContext copy = new CopyContext(runtime, settings.site(), shared, window, budget, metrics);
     registry = new PlanRegistry(copy, chainRequester);
     operations = new PlanOperations(copy, registry);

@@ -6,6 +6,7 @@ import io.bordermine.core.Validation;
 import io.bordermine.counting.BatchLimits;
 import io.bordermine.formats.FimiParser;
 import io.bordermine.formats.Gzip;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.server.JsonExchange;
 import io.bordermine.site.batch.BatchContent;
 import io.bordermine.site.batch.IdFields;
@@ -16,16 +17,16 @@ import io.javalin.http.Header;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Reads, parses and encodes request bodies within the memory budget of one process. */
 final class BatchReader {
   static final int MAX_BODY_BYTES = 64 << 20;
   private static final int MAX_SMALL_BODY_BYTES = 256 << 10;
-  private static final int PARSE_TIMEOUT_SECONDS = 10;
+  private static final Duration PARSE_TIMEOUT = Duration.ofSeconds(10);
 
   // Upper estimates of the heap that parsing and encoding take.
   private static final long HEAP_PER_BODY_BYTE = 12;
@@ -34,7 +35,7 @@ final class BatchReader {
 
   private final int maxBodyBytes;
   private final BodyBudget bodies;
-  private final Semaphore parserKibibytes;
+  private final MemoryAccount.Budget parserMemory;
   private final BatchLimits limits;
 
   /**
@@ -64,38 +65,34 @@ final class BatchReader {
   }
 
   /** Gives an eighth of the heap to bodies and half to parsers, which any accepted body fits. */
-  BatchReader(long heapBytes) {
-    this(heapBytes, System::nanoTime);
-  }
-
-  BatchReader(long heapBytes, LongSupplier nanoTime) {
+  BatchReader(long heapBytes, MemoryAccount account, LongSupplier nanoTime) {
     maxBodyBytes = (int) Math.min(heapBytes / 32, MAX_BODY_BYTES);
     BatchLimits stated = BatchLimits.INGESTION;
     int maxDistinctItems =
         (int) Math.min(heapBytes / 8 / HEAP_PER_DISTINCT_ITEM, stated.maxDistinctItems());
     limits = new BatchLimits(stated.maxItemBytes(), stated.maxBasketItems(), maxDistinctItems);
-    bodies = new BodyBudget(heapBytes / 8, nanoTime);
-    parserKibibytes = new Semaphore((int) (heapBytes / 2 / 1024));
+    bodies = new BodyBudget(heapBytes / 8, account, nanoTime);
+    parserMemory = account.createBudget(heapBytes / 2);
   }
 
-  private int estimateParserKibibytes(int bodyBytes) {
+  private long estimateParserBytes(int bodyBytes) {
     int distinctItems =
         Math.min(bodyBytes / MIN_BODY_BYTES_PER_DISTINCT_ITEM, limits.maxDistinctItems());
-    return (int) ((HEAP_PER_BODY_BYTE * bodyBytes + HEAP_PER_DISTINCT_ITEM * distinctItems) / 1024);
+    return HEAP_PER_BODY_BYTE * bodyBytes + HEAP_PER_DISTINCT_ITEM * distinctItems;
   }
 
   EncodedBatch readBatch(Body body, IdFields idFields) throws InterruptedException {
     checkSize(body.contentLength);
     try (Buffer buffer = bodies.openBuffer()) {
       byte[] content = readContent(body, buffer);
-      int kibibytes = estimateParserKibibytes(content.length);
-      if (!parserKibibytes.tryAcquire(kibibytes, PARSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      long parserBytes = estimateParserBytes(content.length);
+      if (!parserMemory.tryAddBytes(parserBytes, PARSE_TIMEOUT)) {
         throw BodyBudget.createOverloadedError();
       }
       try {
         return encodeContent(content, body.contentType, idFields);
       } finally {
-        parserKibibytes.release(kibibytes);
+        parserMemory.addUsedBytes(-parserBytes);
       }
     }
   }

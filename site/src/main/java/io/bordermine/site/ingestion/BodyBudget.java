@@ -2,6 +2,7 @@ package io.bordermine.site.ingestion;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.MemoryAccount;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -26,10 +27,13 @@ final class BodyBudget {
   /** The buffers that wait for a chunk, the one that has waited longest first. */
   private final Set<Buffer> waiting = new LinkedHashSet<>();
 
+  private final MemoryAccount.Budget memory;
   private long freeBytes;
 
-  BodyBudget(long byteCount, LongSupplier nanoTime) {
+  /** The other users of {@code account} leave room for the bodies, which cannot wait. */
+  BodyBudget(long byteCount, MemoryAccount account, LongSupplier nanoTime) {
     freeBytes = byteCount;
+    memory = account.createBudget(byteCount);
     this.nanoTime = nanoTime;
   }
 
@@ -55,6 +59,7 @@ final class BodyBudget {
       oldest.chunks.clear();
     }
     freeBytes -= byteCount;
+    memory.addUsedBytes(byteCount);
     buffer.reservedBytes += byteCount;
     buffer.chunkStartNanos = now;
     waiting.add(buffer);
@@ -78,6 +83,7 @@ final class BodyBudget {
   private void releaseBytes(Buffer buffer, int byteCount) {
     buffer.reservedBytes -= byteCount;
     freeBytes += byteCount;
+    memory.addUsedBytes(-byteCount);
   }
 
   /** The reservation of one body. */

@@ -11,6 +11,7 @@ import io.bordermine.server.Access;
 import io.bordermine.server.JsonExchange;
 import io.bordermine.server.Requests;
 import io.bordermine.server.Routes;
+import io.bordermine.site.border.resources.ProcessMemory;
 import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.format.ReceiptSummary;
 import io.bordermine.site.partitions.DayRange;
@@ -61,13 +62,9 @@ public final class SiteRoutes {
   }
 
   /** {@code dictionary} has the items of all windows in the process. */
-  public SiteRoutes(ItemDictionary dictionary) {
-    this(dictionary, Runtime.getRuntime().maxMemory());
-  }
-
-  SiteRoutes(ItemDictionary dictionary, long heapBytes) {
-    itemLimit = new ItemLimit(dictionary, heapBytes / 4);
-    batches = new BatchReader(heapBytes);
+  public SiteRoutes(ItemDictionary dictionary, ProcessMemory memory) {
+    itemLimit = new ItemLimit(dictionary, memory.getItemByteLimit());
+    batches = new BatchReader(memory.getHeapBytes(), memory.getAccount(), System::nanoTime);
   }
 
   /** {@code loadedSequence} is the sequence up to which the dictionary has the site's items. */

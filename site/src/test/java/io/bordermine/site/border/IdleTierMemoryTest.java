@@ -1,27 +1,36 @@
 package io.bordermine.site.border;
 
 import static java.util.Collections.nCopies;
+import static java.util.stream.Collectors.toMap;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.bordermine.core.SitePosition;
+import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.ItemDictionary;
+import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.site.border.resources.ProcessMemory;
+import io.bordermine.site.border.resources.RefusalException;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Expected to fail: tiers that no query uses stay within a site's limits of memory. */
+/** Tiers that no query uses stay within a site's limits of memory. */
 class IdleTierMemoryTest {
   private static final long BUDGET_BYTES = 1 << 20;
+  private static final long HEAP_BYTES = 4 * BUDGET_BYTES;
   private static final PlanScope DATE_RANGE =
       new PlanScope(LocalDate.EPOCH, LocalDate.MAX, null, List.of());
 
@@ -31,9 +40,11 @@ class IdleTierMemoryTest {
           .mapToObj(item -> "i" + item)
           .toList();
 
+  private static final List<String> PAIRED_ITEMS = ITEMS.subList(0, 250);
+
+  private final ProcessMemory memory = new ProcessMemory(HEAP_BYTES);
   private final TestCoordinator copy =
-      new TestCoordinator(
-          1, BUDGET_BYTES, BorderTuning.DEFAULT, new ProcessMemory(4 * BUDGET_BYTES));
+      new TestCoordinator(1, BUDGET_BYTES, BorderTuning.DEFAULT, memory);
 
   private TestCoordinator.Step createStep(long tierId, List<String> items, int[] expandedIndexes) {
     return copy.extendPlan(
@@ -61,16 +72,28 @@ class IdleTierMemoryTest {
     return copy.meters.get("bordermine.border.memory.bytes").gauge().value();
   }
 
-  @Test
-  void idleTierKeepsNoExpiredItem() {
+  private void listScopedTiers(List<Plan> plans, Duration duration) {
+    copy.sendActivePlans(List.of(), plans, plans.size());
+    copy.simulation.runFor(duration);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleTierKeepsNoExpiredItem(boolean isActive) {
     long sequence = insertAllItems();
+    SitePosition counted = copy.log.getHead();
     Plan plan = countTier(List.of());
     copy.log.expireBatch(sequence);
-    runMaintenance(List.of(plan));
     assertTrue(copy.getItemNameBytes() > 0);
-    runMaintenance(List.of());
+    if (isActive) {
+      runMaintenance(List.of(plan));
+    } else {
+      for (int round = 0; round < 8; round++) {
+        listScopedTiers(List.of(plan), Duration.ofSeconds(5));
+      }
+    }
     assertEquals(0, copy.getItemNameBytes());
-    abort("known bug O746: expired items count toward the limit until the tier is dropped");
+    copy.assertRefresh(plan, counted, copy.log.getHead());
   }
 
   @Test
@@ -80,25 +103,82 @@ class IdleTierMemoryTest {
     copy.log.expireBatch(sequence);
     runMaintenance(List.of());
     assertEquals(0, getCountBytes());
-    assertTrue(copy.getItemNameBytes() > 0);
-    abort("known bug O748: the items of a dropped plan count toward the limit");
+    assertEquals(0, copy.getItemNameBytes());
+    assertEquals(0, memory.getAccount().getTotalBytes());
   }
 
-  /** Each tier tracks 250 items, and has their 31,125 pairs as explicit candidates. */
+  private void insertPairs() {
+    copy.log.insertBatch(nCopies(2, Set.copyOf(PAIRED_ITEMS)));
+    copy.log.insertBatch(nCopies(98, Set.of("other")));
+  }
+
+  /** The tier tracks 250 items, and has their 31,125 pairs as explicit candidates. */
+  private UpstreamMessage addPairTier(List<Plan> plans) {
+    var step = createStep(plans.size() + 1, PAIRED_ITEMS, IntStream.rangeClosed(1, 250).toArray());
+    plans.add(step.plan());
+    return copy.requestOutcome(copy.createExpansion(step, copy.log.getHead()));
+  }
+
   @Test
   void countsOfManyTiersFitInTheHeap() {
-    List<String> items = ITEMS.subList(0, 250);
-    copy.log.insertBatch(nCopies(2, Set.copyOf(items)));
-    copy.log.insertBatch(nCopies(98, Set.of("other")));
+    insertPairs();
     List<Plan> plans = new ArrayList<>();
-    while (getCountBytes() <= 4 * BUDGET_BYTES) {
-      assertTrue(plans.size() < 500, "the counts take " + getCountBytes() + " bytes");
-      var step = createStep(plans.size() + 1, items, IntStream.rangeClosed(1, 250).toArray());
-      plans.add(step.plan());
+    UpstreamMessage outcome;
+    do {
       copy.sendActivePlans(plans);
-      UpstreamMessage outcome = copy.requestOutcome(copy.createExpansion(step, copy.log.getHead()));
-      assertTrue(outcome.hasReply(), outcome::toString);
+      outcome = addPairTier(plans);
+      assertTrue(getCountBytes() < HEAP_BYTES / 2.0, "the counts take " + getCountBytes());
+    } while (outcome.hasReply());
+    assertEquals(RefusalReason.TOO_MANY_CANDIDATES, outcome.getRefusal().getReason());
+    assertTrue(getCountBytes() > 1.5 * BUDGET_BYTES, "the counts take " + getCountBytes());
+  }
+
+  @Test
+  void scopedTiersAreEvictedInsteadOfRefusingFurtherOnes() {
+    insertPairs();
+    SitePosition counted = copy.log.getHead();
+    List<Plan> plans = new ArrayList<>();
+    while (plans.size() < 200) {
+      assertTrue(addPairTier(plans).hasReply());
+      listScopedTiers(plans, Duration.ofMillis(10));
+      assertTrue(memory.getTierBytes() < HEAP_BYTES / 2, "the tiers take " + memory.getTierBytes());
     }
-    abort("known bug C747: the counts of " + plans.size() + " tiers exceed the whole heap");
+    for (int round = 0; round < 8; round++) {
+      listScopedTiers(plans, Duration.ofSeconds(5));
+    }
+    assertTrue(memory.getTierBytes() <= BUDGET_BYTES, "the tiers take " + memory.getTierBytes());
+
+    copy.log.insertBatch(List.of(Set.of("other")));
+    copy.assertRefresh(plans.getLast(), counted, copy.log.getHead());
+    assertEquals(List.of(), copy.chainSizes);
+    copy.assertRefresh(plans.getFirst(), counted, copy.log.getHead());
+    assertEquals(1, copy.chainSizes.size());
+  }
+
+  @Test
+  void refusalEvictsTheScopedTiers() {
+    insertPairs();
+    List<Plan> plans = new ArrayList<>();
+    assertTrue(addPairTier(plans).hasReply());
+    listScopedTiers(plans, Duration.ofSeconds(1));
+    assertTrue(getCountBytes() > 0);
+    assertThrows(RefusalException.class, () -> memory.checkPlanSize(1_000_000));
+    listScopedTiers(plans, Duration.ofSeconds(1));
+    assertEquals(0, getCountBytes());
+  }
+
+  @Test
+  void mappingOfAPlanIsChargedOnce() {
+    insertPairs();
+    var mapping =
+        new ItemMapping(ITEMS.stream().limit(5000).collect(toMap(item -> item, _ -> "a")));
+    for (int tierId = 1; tierId <= 3; tierId++) {
+      var scope =
+          new PlanScope(LocalDate.EPOCH.plusDays(tierId), LocalDate.MAX, mapping, List.of());
+      var delta = new PlanDelta(0.1, List.of(), new long[0], new int[0], tierId, 0, scope);
+      copy.requestReply(
+          copy.createExpansion(copy.extendPlan(Plan.EMPTY, delta), copy.log.getHead()));
+    }
+    assertEquals(550_000, (double) memory.getTierBytes(), 100_000);
   }
 }

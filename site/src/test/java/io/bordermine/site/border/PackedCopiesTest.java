@@ -113,6 +113,15 @@ class PackedCopiesTest {
   }
 
   @Test
+  void capacityIncludesTheCopiesThatStartLater() {
+    var copy = new TestCoordinator(1, 48 << 20);
+    copy.simulation.runFor(Duration.ofSeconds(1));
+    copy.registerCopies(5, 0);
+    copy.simulation.runFor(Duration.ofSeconds(3));
+    assertEquals(2 << 20, copy.heartbeats.getLast().getCopies(0).getItemsetCapacity());
+  }
+
+  @Test
   void refreshesThatWidenTheCountersAreRefused() {
     for (int index = 0; index < 2; index++) {
       assertTrue(countPairs(addCopy(250)).hasReply());

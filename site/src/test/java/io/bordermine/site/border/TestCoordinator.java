@@ -257,11 +257,16 @@ public final class TestCoordinator implements Connection.Handler {
   }
 
   void sendActivePlans(List<Plan> plans, List<Plan> pending) {
+    sendActivePlans(plans, pending, 0);
+  }
+
+  void sendActivePlans(List<Plan> plans, List<Plan> pending, int evictableCount) {
     sendMessage(
         DownstreamMessage.newBuilder()
             .setActivePlans(
                 ActivePlans.newBuilder()
                     .setTimeMillis(SimulatedNode.START_TIME.toEpochMilli())
+                    .setEvictableCount(evictableCount)
                     .addAllPendingVersions(pending.stream().map(Plan::getVersion).toList())
                     .addAllVersions(plans.stream().map(Plan::getVersion).toList())));
   }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.format.EncodedBatch;
 import java.io.ByteArrayInputStream;
@@ -29,7 +30,8 @@ class BatchReaderTest {
   private static final byte[] LARGEST_BODY = "1\n".repeat(MAX_BODY_BYTES / 2).getBytes(UTF_8);
 
   private final AtomicLong nanoTime = new AtomicLong();
-  private final BatchReader reader = new BatchReader(32L * MAX_BODY_BYTES, nanoTime::get);
+  private final MemoryAccount account = new MemoryAccount(32L * MAX_BODY_BYTES);
+  private final BatchReader reader = new BatchReader(32L * MAX_BODY_BYTES, account, nanoTime::get);
 
   @Test
   void refusesAnExcessiveContentLengthWithoutReading() throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.bordermine.core.BordermineException;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.site.batch.IdFields;
 import java.io.ByteArrayInputStream;
 import java.lang.ref.Reference;
@@ -52,8 +53,8 @@ class HeapLimitTest {
   }
 
   private static void readLargestBody(IntFunction<String> parts) throws InterruptedException {
-    BatchReader reader = new BatchReader(Runtime.getRuntime().maxMemory());
     long heapBytes = Runtime.getRuntime().maxMemory();
+    BatchReader reader = new BatchReader(heapBytes, new MemoryAccount(heapBytes), System::nanoTime);
     ByteBuffer body =
         ByteBuffer.allocate((int) Math.min(heapBytes / 32, BatchReader.MAX_BODY_BYTES));
     for (int index = 0; body.remaining() > 16; index++) {

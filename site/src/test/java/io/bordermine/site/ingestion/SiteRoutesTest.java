@@ -16,6 +16,7 @@ import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
 import io.bordermine.site.TestBatches;
 import io.bordermine.site.TestDirectives;
+import io.bordermine.site.border.resources.ProcessMemory;
 import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.partitions.InsertOptions;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -61,7 +62,7 @@ class SiteRoutesTest {
   private static final class Host {
     final String id;
     final ItemDictionary dictionary = new ItemDictionary();
-    final SiteRoutes routes = new SiteRoutes(dictionary, 32L * MAX_BODY_BYTES);
+    final SiteRoutes routes = new SiteRoutes(dictionary, new ProcessMemory(32L * MAX_BODY_BYTES));
     final HttpServer server = HttpServer.startOnLoopback(routes::registerRoutes);
     final TcpNetwork network = new TcpNetwork("cluster", null, 1);
     final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

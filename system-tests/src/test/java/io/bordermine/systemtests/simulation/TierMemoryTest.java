@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -126,6 +128,33 @@ class TierMemoryTest extends SimulatedClusterTest {
     assertTrue(
         peakItemsetCount * StepPlanner.BYTES_PER_ITEMSET <= 1.25 * memoryBytes,
         peakItemsetCount + " itemsets");
+  }
+
+  /** Each tier tracks 400 items, and each of its sites keeps their 79,800 pairs. */
+  @Test
+  void idleScopedTiersReturnTheMemoryOfTheirSites() {
+    long budgetBytes = 1 << 20;
+    var settings = EngineSettings.create(false, 1_000_000, EngineSettings.DEFAULT_ALPHA);
+    startCluster(new Shape(6, 0, 1, budgetBytes, settings));
+    insertAtEverySite(createBundle(400));
+    client.insertBatch(0, "20x " + createBundle(400).replace(" ", " / 20x "));
+    List<Set<String>> scopes =
+        IntStream.range(0, 32)
+            .mapToObj(mask ->
+                IntStream.range(0, 6)
+                    .filter(index -> ((2 * mask + 1) >> index & 1) == 1)
+                    .mapToObj(index -> cluster.sites.get(index).id())
+                    .collect(Collectors.toSet()))
+            .limit(31)
+            .toList();
+    scopes.forEach(sites -> assertEquals(EXACT, awaitOutcome(sendQuery(20, sites))));
+    runSeconds(40);
+    String host = cluster.sites.getFirst().primary().id;
+    long byteCount = cluster.sumCounter("bordermine.border.memory.bytes", "host", host);
+    assertTrue(byteCount <= budgetBytes, byteCount + " bytes");
+    assertEquals(scopes.size(), client.getStatus().tiers().size());
+    client.insertBatch(0, "i1");
+    scopes.forEach(sites -> assertEquals(EXACT, awaitOutcome(sendQuery(20, sites))));
   }
 
   /** Each site names candidates of its own, whose number no plan foretells. */

@@ -152,6 +152,11 @@ public final class Tier implements PersistentTier {
     return TierRole.of(counts.getSpace(), countedAhead);
   }
 
+  /** Returns whether it has taken a step, and not yet found its goal reached. */
+  boolean isGrowing() {
+    return growthStartNanos.isPresent();
+  }
+
   public double getSupport() {
     return support;
   }
@@ -268,7 +273,7 @@ public final class Tier implements PersistentTier {
 
   TierView createView() {
     TierView.Activity activity =
-        growthStartNanos.isPresent()
+        isGrowing()
             ? TierView.Activity.GROWING
             : context.nanoTime() < backoffEndNanos
                 ? TierView.Activity.BACKING_OFF

@@ -652,22 +652,32 @@ public final class TierManager {
   public ActivePlans describePlans() {
     Set<Long> active = new LinkedHashSet<>();
     Set<Long> pending = new TreeSet<>();
+    Set<Long> evictable = new TreeSet<>();
     List<Tier> sorted = new ArrayList<>(tiers.values());
     sorted.sort(Comparator.comparingInt(tier -> tier.getCounts().getSettled().size()));
     for (Tier tier : sorted) {
+      boolean isScoped = tier.getRole() == TierRole.SCOPED;
+      Set<Long> kept = isScoped && tier.isServing() && !tier.isGrowing() ? evictable : pending;
       // A standby copy would scan its window for each scoped tier, even outside that tier's sites.
-      (tier.isServing() && tier.getRole() != TierRole.SCOPED ? active : pending)
-          .add(tier.getCounts().getSettled().id());
-      pending.add(tier.growth.getLatestPlan().getVersion().id());
+      (tier.isServing() && !isScoped ? active : kept).add(tier.getCounts().getSettled().id());
+      kept.add(tier.growth.getLatestPlan().getVersion().id());
       tier.getCounts()
           .getContributions()
           .values()
-          .forEach(contribution -> pending.add(contribution.getSummedState().version().id()));
-      tier.advancer.streamTargetVersions().forEach(version -> pending.add(version.id()));
+          .forEach(contribution -> kept.add(contribution.getSummedState().version().id()));
+      tier.advancer.streamTargetVersions().forEach(version -> kept.add(version.id()));
     }
-    pending.removeAll(active);
-    pending.remove(PlanVersion.EMPTY.id());
-    return ActivePlans.newBuilder().addAllVersions(active).addAllPendingVersions(pending).build();
+    evictable.removeAll(pending);
+    for (Set<Long> versions : List.of(pending, evictable)) {
+      versions.removeAll(active);
+      versions.remove(PlanVersion.EMPTY.id());
+    }
+    return ActivePlans.newBuilder()
+        .addAllVersions(active)
+        .addAllPendingVersions(evictable)
+        .setEvictableCount(evictable.size())
+        .addAllPendingVersions(pending)
+        .build();
   }
 
   /** Returns the message that carries a plan version to a copy that has {@code knownVersions}. */

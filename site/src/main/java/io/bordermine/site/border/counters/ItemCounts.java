@@ -85,9 +85,11 @@ final class ItemCounts {
     return addCount(code, -counters.get(code));
   }
 
-  /** Reverses {@link #removeItem}. The plan that has tracked the item holds its code. */
+  /** Reverses {@link #removeItem}. */
   void addItem(String name, int count) {
-    addCount(dictionary.findCode(name), count);
+    int[] codes = dictionary.encodeNames(new String[] {name});
+    addCount(codes[0], count);
+    dictionary.addReferences(codes, -1);
   }
 
   /** Adds {@code sign} times the {@code differences}, and returns the changes of the excesses. */
@@ -173,9 +175,7 @@ final class ItemCounts {
       DataInput input, ItemDictionary dictionary, LongSupplier maxReportBytes) throws IOException {
     ItemCounts counts = new ItemCounts(dictionary, maxReportBytes);
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      int[] codes = dictionary.encodeNames(new String[] {input.readUTF()});
-      counts.addCount(codes[0], input.readInt());
-      dictionary.addReferences(codes, -1);
+      counts.addItem(input.readUTF(), input.readInt());
     }
     return counts;
   }

@@ -103,12 +103,12 @@ record CheckpointStore(CopyContext copy) {
     if (stored == null) {
       return null;
     }
-    LocalCounts counts =
-        new LocalCounts(
-            stored.getVersion() == prepared.plan().getVersion()
-                ? prepared
-                : PreparedPlan.create(stored, copy.shared().dictionary, prepared.filter()),
-            copy);
+    PreparedPlan source = prepared;
+    if (stored.getVersion() != prepared.plan().getVersion()) {
+      source = PreparedPlan.create(stored, copy.shared().dictionary, prepared.filter());
+      source.counter().releaseCodes();
+    }
+    LocalCounts counts = new LocalCounts(source, copy);
     if (!counts.readFrom(input)) {
       return null;
     }

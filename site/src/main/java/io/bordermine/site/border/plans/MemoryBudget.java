@@ -5,6 +5,7 @@ import io.bordermine.site.border.counters.BorderCounts;
 import io.bordermine.site.border.counters.Report;
 import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.site.border.resources.RefusalException;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /** Keeps one copy's counts within its memory budget by raising their watermarks. Thread-safe. */
@@ -42,11 +43,14 @@ public final class MemoryBudget {
   private final long equalShareBytes;
   private final BorderTuning tuning;
   private volatile long budgetBytes;
-  private volatile int copyCount = 1;
+  private final IntSupplier copyCount;
   private volatile long usedBytes;
   private volatile long budgetedBytes;
 
-  public MemoryBudget(long equalShareBytes, int parallelism, BorderTuning tuning) {
+  /** {@code copyCount} returns the number of copies in the process. */
+  public MemoryBudget(
+      long equalShareBytes, IntSupplier copyCount, int parallelism, BorderTuning tuning) {
+    this.copyCount = copyCount;
     this.parallelism = parallelism;
     this.tuning = tuning;
     this.equalShareBytes = equalShareBytes;
@@ -54,8 +58,7 @@ public final class MemoryBudget {
   }
 
   /** Sets the budget to a multiple of an equal share of the process's memory. */
-  public void setShare(double share, int processCopyCount) {
-    copyCount = processCopyCount;
+  public void setShare(double share) {
     budgetBytes = (long) (share * equalShareBytes);
   }
 
@@ -117,8 +120,16 @@ public final class MemoryBudget {
         Math.max(budgetBytes / SMALL_QUOTA_BYTES_PER_ENTRY, 2 * getExcessLimit()));
   }
 
-  private long getProcessBytes() {
-    return equalShareBytes * copyCount;
+  long getBudgetBytes() {
+    return budgetBytes;
+  }
+
+  int getCopyCount() {
+    return Math.max(1, copyCount.getAsInt());
+  }
+
+  long getProcessBytes() {
+    return equalShareBytes * getCopyCount();
   }
 
   private static RefusalException createRefusal(long excessCount, long quota) {

@@ -60,6 +60,7 @@ public final class PlanMaintenance {
   /** Starts the work that is due. Returns false if the window has yet to follow the commit. */
   public boolean runMaintenance(SitePosition committed) {
     boolean isWindowCurrent = window.updateWindow(committed);
+    registry.dropOutdatedSlots(committed);
     forgetDroppedSlots();
     boolean mayScan = mayStartScan();
     for (PlanSlot slot : registry.listSlotsByPriority()) {
@@ -153,6 +154,7 @@ public final class PlanMaintenance {
     private boolean isHeld(LocalCounts counts, SitePosition committed) {
       long insertedCount = committed.insertedBaskets() - counts.getPosition().insertedBaskets();
       return slot.usage.wasAnsweredWithin(HOLD_AFTER_REQUEST)
+          && !slot.mayKeepExpiredItems(committed)
           && (insertedCount <= tuning.shortMoveBaskets() / HOLD_LAG_DIVISOR
               || slot.usage.wasRequestedWithin(tuning.gracePeriod())
               || !registry.hasBeenListedFor(tuning.gracePeriod()));

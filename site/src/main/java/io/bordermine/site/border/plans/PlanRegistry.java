@@ -1,6 +1,7 @@
 package io.bordermine.site.border.plans;
 
 import com.google.protobuf.ByteString;
+import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.protocol.PlanCodec;
@@ -43,6 +44,7 @@ public final class PlanRegistry {
   private final CopyContext copy;
   private final LongConsumer chainRequester;
   private final ProcessMemory.Reservation reservation;
+  private final SlotEviction eviction;
   private final Map<Long, PlanSlot> slots = new LinkedHashMap<>();
 
   /** For each slot with a running fetch timer, the attempt that it waits for. */
@@ -58,6 +60,7 @@ public final class PlanRegistry {
     this.copy = copy;
     this.chainRequester = chainRequester;
     this.reservation = copy.shared().memory.createReservation();
+    this.eviction = new SlotEviction(copy);
     lastListingNanos = copy.getLoop().nanoTime();
     connectionNanos = lastListingNanos;
   }
@@ -125,10 +128,13 @@ public final class PlanRegistry {
     lastListingNanos = copy.getLoop().nanoTime();
     activeVersions = plans.getVersionsList();
     activeVersions.forEach(this::openSlot);
-    slots.forEach((version, slot) ->
-        slot.usage.recordListing(
-            plans.getVersionsList().contains(version),
-            plans.getPendingVersionsList().contains(version)));
+    slots.forEach((version, slot) -> {
+      int pendingIndex = plans.getPendingVersionsList().indexOf(version);
+      slot.usage.recordListing(
+          activeVersions.contains(version),
+          pendingIndex >= 0,
+          pendingIndex >= 0 && pendingIndex < plans.getEvictableCount());
+    });
     Duration gracePeriod = copy.getTuning().gracePeriod();
     dropInactiveSlots(slot ->
         !slot.usage.wasListedWithin(gracePeriod) && !slot.usage.wasRequestedWithin(gracePeriod));
@@ -136,6 +142,11 @@ public final class PlanRegistry {
         isSuperseded(slot)
             && !slot.usage.wasRequestedWithin(copy.getTuning().supersededGracePeriod()));
     dropObsoleteSlotsIfLarge();
+    evictSlots();
+  }
+
+  private void evictSlots() {
+    eviction.evictSlots(listSlots(), this::dropIfUnneeded);
   }
 
   /** The coordinator gives the memory of a discarded tier to the next one. */
@@ -150,10 +161,17 @@ public final class PlanRegistry {
     }
   }
 
+  /** Drops the idle scoped tiers whose counts precede an expiry, and thus keep its items. */
+  void dropOutdatedSlots(SitePosition committed) {
+    dropInactiveSlots(slot ->
+        slot.usage.isEvictable() && slot.isCounted() && slot.mayKeepExpiredItems(committed));
+  }
+
   /** Call it before a tier gains a version, so that a construction holds two of them at most. */
   void dropSupersededSlots() {
     dropInactiveSlots(this::isSuperseded);
     dropObsoleteSlotsIfLarge();
+    evictSlots();
   }
 
   /**
@@ -178,17 +196,20 @@ public final class PlanRegistry {
 
   private void dropInactiveSlots(Predicate<PlanSlot> condition) {
     for (PlanSlot slot : listSlots()) {
-      if (slot.usage.isActive() || slot.usage.isInUse() || !condition.test(slot)) {
-        continue;
+      if (!slot.usage.isActive() && !slot.usage.isInUse() && condition.test(slot)) {
+        dropIfUnneeded(slot);
       }
-      List<PlanSlot> dependents = listDependentSlots(slot);
-      if (dependents.isEmpty()) {
-        dropSlot(slot);
-      }
-      // Only its plan tells whether an active version derives from this one.
-      for (PlanSlot dependent : dependents) {
-        var _ = fetchPlan(dependent);
-      }
+    }
+  }
+
+  private void dropIfUnneeded(PlanSlot slot) {
+    List<PlanSlot> dependents = listDependentSlots(slot);
+    if (dependents.isEmpty()) {
+      dropSlot(slot);
+    }
+    // Only its plan tells whether an active version derives from this one.
+    for (PlanSlot dependent : dependents) {
+      var _ = fetchPlan(dependent);
     }
   }
 

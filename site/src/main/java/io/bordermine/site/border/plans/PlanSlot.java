@@ -101,6 +101,13 @@ public final class PlanSlot {
     return ((Counted) state).position;
   }
 
+  /** Returns whether a counted slot is idle, and inserts may need the memory of its items. */
+  boolean mayKeepExpiredItems(SitePosition committed) {
+    return getPosition().expiredBaskets() < committed.expiredBaskets()
+        && !usage.wasRequestedWithin(copy.getTuning().gracePeriod())
+        && copy.shared().memory.hasManyItems();
+  }
+
   /** Returns the key of a counted slot. */
   SharingKey getSharingKey() {
     return new SharingKey(getPlan().getTierId(), ((Counted) state).origin);

@@ -19,6 +19,7 @@ final class PlanUsage {
   private boolean listed;
   private boolean everListed;
   private boolean active;
+  private boolean evictable;
   private boolean reached;
   private long baseVersion;
   private OptionalLong reconnectionNanos = OptionalLong.empty();
@@ -40,13 +41,14 @@ final class PlanUsage {
   }
 
   /** A listing holds until the next one, however long the coordinators were silent. */
-  void recordListing(boolean isActive, boolean isPending) {
+  void recordListing(boolean isActive, boolean isPending, boolean isEvictable) {
     if (listed || isActive || isPending) {
       lastListingNanos = loop.nanoTime();
     }
     listed = isActive || isPending;
     everListed |= listed;
     active = isActive;
+    evictable = isEvictable;
     reached |= isActive;
   }
 
@@ -96,6 +98,15 @@ final class PlanUsage {
 
   boolean isActive() {
     return active;
+  }
+
+  /** Returns whether the version belongs only to finished scoped tiers. */
+  boolean isEvictable() {
+    return evictable;
+  }
+
+  long getLastRequestNanos() {
+    return lastRequestNanos;
   }
 
   boolean isInUse() {

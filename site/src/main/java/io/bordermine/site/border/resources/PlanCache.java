@@ -1,6 +1,7 @@
 package io.bordermine.site.border.resources;
 
 import io.bordermine.core.plan.Plan;
+import io.bordermine.counting.ScopeFilter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,14 +34,7 @@ public final class PlanCache {
   public synchronized void releaseReference(Reference reference) {
     if (--reference.holderCount == 0) {
       references.remove(reference.version);
-      memory.addPlanItemsets(-reference.chargedItemsetCount);
-    }
-  }
-
-  private synchronized void chargePlan(Reference reference, int itemsetCount) {
-    if (reference.holderCount > 0) {
-      memory.addPlanItemsets(itemsetCount - reference.chargedItemsetCount);
-      reference.chargedItemsetCount = itemsetCount;
+      reference.released.complete(true);
     }
   }
 
@@ -48,7 +42,8 @@ public final class PlanCache {
   public final class Reference {
     private final long version;
     private int holderCount;
-    private int chargedItemsetCount;
+    private final CompletableFuture<Boolean> released = new CompletableFuture<>();
+    private volatile long byteCount;
     private CompletableFuture<PreparedPlan> plan = new CompletableFuture<>();
     private boolean decoding;
     private int fetchCount;
@@ -59,6 +54,11 @@ public final class PlanCache {
       if (version == Plan.EMPTY.getVersion()) {
         plan.complete(preparer.apply(Plan.EMPTY));
       }
+    }
+
+    /** Returns the heap of the decoded plan, including a mapping that others may share. */
+    public long getByteSize() {
+      return byteCount;
     }
 
     /** Returns the current attempt to obtain the plan. */
@@ -95,12 +95,31 @@ public final class PlanCache {
           throw new IllegalArgumentException(
               "the plan has version %x, expected %x".formatted(decoded.getVersion(), version));
         }
-        chargePlan(this, decoded.size());
-        attempt.complete(preparer.apply(decoded));
+        PreparedPlan prepared = preparer.apply(decoded);
+        retainPlan(prepared);
+        attempt.complete(prepared);
       } catch (RuntimeException e) {
         startAttempt();
         attempt.completeExceptionally(e);
       }
+    }
+
+    /** Charges the plan, and keeps its item codes, until the last copy has released it. */
+    private void retainPlan(PreparedPlan prepared) {
+      ScopeFilter filter = prepared.filter();
+      long planBytes = prepared.estimateBytes();
+      byteCount = planBytes + filter.estimateMappingBytes();
+      var planReservation = memory.planMemory.reserveBytes(this, planBytes);
+      var mappingReservation =
+          memory.planMemory.reserveBytes(
+              System.identityHashCode(prepared.plan().getScope().mapping()),
+              filter.estimateMappingBytes());
+      var _ =
+          released.thenRun(() -> {
+            planReservation.close();
+            mappingReservation.close();
+            prepared.counter().releaseCodes();
+          });
     }
 
     private synchronized void startAttempt() {

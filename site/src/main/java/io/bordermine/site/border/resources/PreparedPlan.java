@@ -11,6 +11,10 @@ public record PreparedPlan(
   /** {@link #joinCount} is only compared with lower limits, so counting may stop here. */
   private static final long MAX_JOIN_COUNT = 1 << 26;
 
+  /** A name's string, without its characters, and its code. */
+  private static final int BYTES_PER_ITEM = 56;
+
+  /** The caller should call {@link PlanCounter#releaseCodes} once it no longer keeps the plan. */
   public static PreparedPlan create(Plan plan, ItemDictionary dictionary, ScopeFilter filter) {
     long joinCount = 0;
     for (int index = 0; index < plan.size() && joinCount < MAX_JOIN_COUNT; index++) {
@@ -21,5 +25,12 @@ public record PreparedPlan(
     }
     return new PreparedPlan(
         plan, new PlanCounter(plan, dictionary), filter, joinCount, new PolledJoins(plan));
+  }
+
+  /** Estimates the heap, without that of the scope's mapping. */
+  long estimateBytes() {
+    return (long) ProcessMemory.PLAN_BYTES_PER_ITEMSET * plan.size()
+        + plan.getItemNames().stream().mapToLong(name -> BYTES_PER_ITEM + name.length()).sum()
+        + filter.estimateTableBytes();
   }
 }

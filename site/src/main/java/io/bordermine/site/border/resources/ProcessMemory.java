@@ -1,6 +1,7 @@
 package io.bordermine.site.border.resources;
 
 import io.bordermine.protocol.wire.RefusalReason;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.site.border.plans.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,15 +9,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Limits the counts and reports of all copies in a process. A {@link MemoryBudget} cannot, because
- * it keeps tracked itemsets and excesses whatever their size. Thread-safe.
+ * Charges the plans, counts and reports of all copies in a process to its {@link MemoryAccount},
+ * and limits them. A {@link MemoryBudget} cannot, because it keeps tracked itemsets and excesses
+ * whatever their size. Thread-safe.
  */
 public final class ProcessMemory {
   /** The rest of the heap is for scans, batches in transit and the collector. */
   private static final double HEAP_FRACTION = 0.7;
 
   private static final long FIXED_OVERHEAD_BYTES = 96 << 20;
-  private static final int PLAN_BYTES_PER_ITEMSET = 32;
+  static final int PLAN_BYTES_PER_ITEMSET = 32;
 
   /** The peak while a report is built and encoded. */
   private static final int REPORT_BYTES_PER_ITEMSET = 40;
@@ -30,8 +32,17 @@ public final class ProcessMemory {
   /** The budgets of a small heap. With a third, a process of 384 MiB ran out of heap. */
   private static final double MIN_HEAP_FRACTION = 0.25;
 
-  /** The counters of fewer copies fit in what {@link MemoryBudget#checkPlanSize} allows for. */
-  private static final int MIN_LIMITED_COPY_COUNT = 10;
+  /** The same for few copies, whose budgets a growing tier may exceed by half. */
+  private static final double MIN_UNPACKED_HEAP_FRACTION = 0.4;
+
+  /** One plan of fewer copies fits in what {@link MemoryBudget#checkPlanSize} allows for. */
+  private static final int MIN_PACKED_COPY_COUNT = 10;
+
+  /** The names of the items may take the heap divided by this. */
+  private static final int ITEM_HEAP_DIVISOR = 4;
+
+  /** Idle counts may keep expired items while all names take their limit divided by this. */
+  private static final int IDLE_ITEM_DIVISOR = 32;
 
   /** The lists in which a scan collects its counts, including their growth. */
   private static final int SCAN_BYTES_PER_ITEMSET = 32;
@@ -44,12 +55,14 @@ public final class ProcessMemory {
 
   private static final int MIN_SCAN_THREAD_LIMIT = 2;
 
-  private static final long UNLIMITED_BYTES = 1L << 60;
-
-  private final long maxHeapBytes;
-  private volatile long heapBytes = UNLIMITED_BYTES;
-  private final AtomicLong reservedBytes = new AtomicLong();
-  private final AtomicLong planItemsetCount = new AtomicLong();
+  private final long heapBytes;
+  private final MemoryAccount account;
+  private final MemoryAccount.Budget countMemory;
+  final MemoryAccount.Budget planMemory;
+  private final MemoryAccount.Budget itemMemory;
+  private final MemoryAccount.Budget reportMemory;
+  private final AtomicLong refusalCount = new AtomicLong();
+  private volatile boolean isPacked;
 
   /** Guarded by this, like {@link #grantedPermits}. */
   private final List<ReportPermit> queuedPermits = new ArrayList<>();
@@ -74,7 +87,7 @@ public final class ProcessMemory {
     private final AtomicLong byteCount = new AtomicLong();
 
     public void setByteCount(long newByteCount) {
-      reservedBytes.addAndGet(newByteCount - byteCount.getAndSet(newByteCount));
+      countMemory.addUsedBytes(newByteCount - byteCount.getAndSet(newByteCount));
     }
   }
 
@@ -104,7 +117,7 @@ public final class ProcessMemory {
     /** Call it once: after the grant, or without {@link #acquire}. */
     public void release() {
       synchronized (ProcessMemory.this) {
-        grantedPermits.remove(this);
+        reportMemory.addUsedBytes(grantedPermits.remove(this) ? -byteCount : 0);
       }
       grantPermits();
     }
@@ -118,24 +131,68 @@ public final class ProcessMemory {
     }
   }
 
-  public ProcessMemory(long maxHeapBytes) {
-    this.maxHeapBytes = maxHeapBytes;
+  public ProcessMemory(long heapBytes) {
+    this.heapBytes = heapBytes;
+    account = new MemoryAccount(heapBytes);
+    countMemory = account.createBudget(heapBytes);
+    planMemory = account.createBudget(heapBytes);
+    itemMemory = account.createBudget(getItemByteLimit());
+    reportMemory = account.createBudget(heapBytes);
+  }
+
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  public MemoryAccount getAccount() {
+    return account;
+  }
+
+  public long getItemByteLimit() {
+    return heapBytes / ITEM_HEAP_DIVISOR;
+  }
+
+  /** Records the heap of the item dictionary, which only a refused insert can limit. */
+  public void setItemBytes(long byteCount) {
+    itemMemory.setUsedBytes(byteCount);
+  }
+
+  /** Returns whether the expired items of idle counts could make an insert exceed the limit. */
+  public boolean hasManyItems() {
+    return itemMemory.getUsedBytes() > getItemByteLimit() / IDLE_ITEM_DIVISOR;
+  }
+
+  /** Returns the heap of the plans and the counts. */
+  public long getTierBytes() {
+    return planMemory.getUsedBytes() + countMemory.getUsedBytes();
+  }
+
+  /** Returns a number that changes whenever a plan or a count is refused its memory. */
+  public long getRefusalCount() {
+    return refusalCount.get();
+  }
+
+  /** Returns whether the next build of a plan with {@code itemsetCount} itemsets may not fit. */
+  public boolean isNearlyFull(int itemsetCount) {
+    return countMemory.getUsedBytes() > computeLimit(itemsetCount, Purpose.STANDBY_BUILD)
+        || (countMemory.getUsedBytes() > getUsableBytes()
+            && getTierBytes() > MIN_UNPACKED_HEAP_FRACTION * heapBytes);
   }
 
   public void observeCopyCount(int copyCount) {
-    if (copyCount >= MIN_LIMITED_COPY_COUNT) {
-      heapBytes = maxHeapBytes;
+    if (copyCount >= MIN_PACKED_COPY_COUNT) {
+      isPacked = true;
     }
   }
 
   /** Returns how many itemsets the running tasks of one urgency may count together. */
   long getScanItemsetLimit() {
-    return (long) (SCAN_HEAP_FRACTION * maxHeapBytes / SCAN_BYTES_PER_ITEMSET);
+    return (long) (SCAN_HEAP_FRACTION * heapBytes / SCAN_BYTES_PER_ITEMSET);
   }
 
   int getScanThreadLimit() {
     return Math.clamp(
-        maxHeapBytes / HEAP_BYTES_PER_SCAN_THREAD, MIN_SCAN_THREAD_LIMIT, Integer.MAX_VALUE);
+        heapBytes / HEAP_BYTES_PER_SCAN_THREAD, MIN_SCAN_THREAD_LIMIT, Integer.MAX_VALUE);
   }
 
   public Reservation createReservation() {
@@ -149,35 +206,31 @@ public final class ProcessMemory {
   /** Returns whether another plan of {@code itemsetCount} itemsets and its report fit. */
   public boolean hasCapacityFor(int itemsetCount) {
     long byteCount = (long) (PLAN_BYTES_PER_ITEMSET + REPORT_BYTES_PER_ITEMSET) * itemsetCount;
-    return reservedBytes.get() + byteCount <= getUsableBytes();
+    return !isPacked || countMemory.getUsedBytes() + byteCount <= getUsableBytes();
   }
 
   /** Refuses to decode a large plan that does not fit beside the counts and the other plans. */
   public void checkPlanSize(long itemsetCount) {
-    long byteCount =
-        reservedBytes.get() + PLAN_BYTES_PER_ITEMSET * (planItemsetCount.get() + itemsetCount);
-    if (itemsetCount >= LARGE_ITEMSET_COUNT && byteCount > HEAP_FRACTION * heapBytes) {
-      throw new RefusalException(
-          RefusalReason.TOO_MANY_CANDIDATES,
+    long byteCount = getTierBytes() + PLAN_BYTES_PER_ITEMSET * itemsetCount;
+    double limit = isPacked ? HEAP_FRACTION * heapBytes : (double) account.getCapacityBytes();
+    if (itemsetCount >= LARGE_ITEMSET_COUNT && byteCount > limit) {
+      throw recordRefusal(
           "with %d itemsets, the plans and counts in the site's process take %d bytes of heap"
               .formatted(itemsetCount, byteCount));
     }
   }
 
-  /** Records a change of the total size of the decoded plans. */
-  void addPlanItemsets(int difference) {
-    planItemsetCount.addAndGet(difference);
+  private RefusalException recordRefusal(String message) {
+    refusalCount.incrementAndGet();
+    return new RefusalException(RefusalReason.TOO_MANY_CANDIDATES, message);
   }
 
   /** Returns the heap for counts and reports. */
   private double getUsableBytes() {
-    return getUsableBytes(heapBytes);
-  }
-
-  private double getUsableBytes(long totalBytes) {
-    return HEAP_FRACTION * totalBytes
+    return HEAP_FRACTION * heapBytes
         - FIXED_OVERHEAD_BYTES
-        - (double) PLAN_BYTES_PER_ITEMSET * planItemsetCount.get();
+        - planMemory.getUsedBytes()
+        - itemMemory.getUsedBytes();
   }
 
   /** A permit waits only for earlier and granted ones that it does not overtake. */
@@ -188,6 +241,7 @@ public final class ProcessMemory {
       for (ReportPermit permit : queuedPermits) {
         if (waiting.stream().allMatch(permit::overtakes) && canGrant(permit)) {
           grantedPermits.add(permit);
+          reportMemory.addUsedBytes(permit.byteCount);
           granted.add(permit);
         } else {
           waiting.add(permit);
@@ -199,9 +253,9 @@ public final class ProcessMemory {
   }
 
   private boolean canGrant(ReportPermit permit) {
-    long reportBytes = grantedPermits.stream().mapToLong(other -> other.byteCount).sum();
     return grantedPermits.stream().allMatch(permit::overtakes)
-        || reservedBytes.get() + reportBytes + permit.byteCount <= getUsableBytes(maxHeapBytes);
+        || countMemory.getUsedBytes() + reportMemory.getUsedBytes() + permit.byteCount
+            <= getUsableBytes();
   }
 
   /**
@@ -209,17 +263,24 @@ public final class ProcessMemory {
    * reports. The largest plan is thus refused first.
    */
   public void checkLimit(int itemsetCount, Purpose purpose) {
-    double freeBytes = getUsableBytes() - (double) REPORT_BYTES_PER_ITEMSET * itemsetCount;
-    long limit =
-        (long) (purpose.limitFraction * Math.max(freeBytes, MIN_HEAP_FRACTION * heapBytes));
+    long limit = computeLimit(itemsetCount, purpose);
     if (itemsetCount < LARGE_ITEMSET_COUNT) {
       limit += (long) (SMALL_PLAN_HEAP_FRACTION * heapBytes);
     }
-    if (reservedBytes.get() > limit) {
-      throw new RefusalException(
-          RefusalReason.TOO_MANY_CANDIDATES,
+    if (countMemory.getUsedBytes() > limit) {
+      throw recordRefusal(
           "with %d itemsets, the counts of all copies in the site's process exceed %d bytes of heap"
               .formatted(itemsetCount, limit));
     }
+  }
+
+  private long computeLimit(int itemsetCount, Purpose purpose) {
+    double freeBytes =
+        isPacked
+            ? Math.max(
+                getUsableBytes() - (double) REPORT_BYTES_PER_ITEMSET * itemsetCount,
+                MIN_HEAP_FRACTION * heapBytes)
+            : Math.max(getUsableBytes(), MIN_UNPACKED_HEAP_FRACTION * heapBytes);
+    return (long) (purpose.limitFraction * freeBytes);
   }
 }

@@ -1,6 +1,7 @@
 package io.bordermine.site.border.resources;
 
 import io.bordermine.counting.ItemDictionary;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.runtime.NodeRuntime;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -48,12 +49,19 @@ public final class SharedResources {
     return dictionary;
   }
 
+  /** Updates the dictionary's size in the process's account. */
+  public void chargeItems() {
+    memory.setItemBytes(dictionary.estimateReusableBytes());
+  }
+
   /** Has an effect only for the first copy. */
   public void registerMeters(MeterRegistry meters) {
     if (!metersRegistered.getAndSet(true)) {
       FunctionCounter.builder(
               "bordermine.window.scan.preemptions", this, _ -> scans.getPreemptionCount())
           .register(meters);
+      meters.gauge(
+          "bordermine.reserved.heap.bytes", memory.getAccount(), MemoryAccount::getTotalBytes);
     }
   }
 

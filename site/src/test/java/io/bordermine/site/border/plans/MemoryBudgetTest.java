@@ -41,7 +41,7 @@ class MemoryBudgetTest {
 
   /** Returns the watermark of {@code candidateCount} candidates at the quota. */
   private static int enforceExhaustedBudget(int candidateCount) {
-    MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, 1, BorderTuning.DEFAULT);
+    MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, () -> 1, 1, BorderTuning.DEFAULT);
     budget.setUsedBytes(2 * BUDGET_BYTES, 0);
     BorderCounts counts = new BorderCounts(QUOTA, new ItemDictionary(), () -> Long.MAX_VALUE);
     counts.addCandidates(
