@@ -37,6 +37,11 @@ public final class MemoryAccount {
     return totalBytes;
   }
 
+  /** Returns the capacity that the other budgets leave to {@code budget}; may be negative. */
+  public synchronized long getFreeBytesWithout(Budget budget) {
+    return capacityBytes - totalBytes + budget.usedBytes;
+  }
+
   /** Bytes that are charged to a budget until the first call of {@link #close}. */
   public interface Reservation extends AutoCloseable {
     @Override

@@ -74,7 +74,6 @@ final class LeaderSession implements ChildRegistry.Listener {
   private final FrequentSetMonitor monitor;
   final JoiningSites joiningSites;
   private final QuerySources sources;
-  private final MemoryAccount.Budget tierMemory;
   private final long uptimeId;
   private final List<Execution> executions = new ArrayList<>();
   private final List<ThresholdWatch> watches = new ArrayList<>();
@@ -101,7 +100,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     this.uptimeId = uptimeId;
     this.children = children;
     this.store = store;
-    context = new EngineContext(runtime, settings, metrics, this::schedulePass);
+    context = new EngineContext(runtime, settings, metrics, account, this::schedulePass);
     directory = new SiteDirectory(runtime.loop(), children, store);
     dispatcher = new RequestDispatcher(context);
     prober = new Prober(context, directory, dispatcher);
@@ -126,7 +125,6 @@ final class LeaderSession implements ChildRegistry.Listener {
             tiers,
             monitor,
             new ApproximationBudget(settings.tuning(), account));
-    tierMemory = account.createBudget(settings.tuning().memoryBytes());
     nextAnnouncementNanos = context.nanoTime();
     activeUntilNanos = context.nanoTime();
     nextPassNanos = context.nanoTime();
@@ -183,7 +181,7 @@ final class LeaderSession implements ChildRegistry.Listener {
     dispatcher.forgetCalls();
     joiningSites.close();
     tiers.close();
-    tierMemory.setUsedBytes(0);
+    context.memory().setTierBytes(0);
     executions.forEach(Execution::close);
     executions.forEach(execution -> execution.getRequest().fail(error));
     watches.forEach(watch -> watch.fail(error));
@@ -310,7 +308,6 @@ final class LeaderSession implements ChildRegistry.Listener {
     publisher.resolveUncertainSites();
     uncertainty = publisher.describeUncertainty();
     tiers.collectProgress();
-    tierMemory.setUsedBytes(tiers.getByteSize());
     advanceExecutions();
     joiningSites.advancePreparations();
     tiers.advance(

@@ -49,6 +49,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
 
   private final EngineSettings settings;
   private final MemoryAccount account;
+  private final MemoryAccount.Budget standbyMemory;
   private final ClusterStateStore store;
   private final LogReplicator replicator;
   private final StandbyTiers standby;
@@ -72,6 +73,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
     statusReports = new SharedComputation<>(runtime.loop(), this::createStatus);
     this.settings = settings;
     account = settings.tuning().createMemoryAccount();
+    standbyMemory = account.createBudget(settings.tuning().memoryBytes());
     this.store = store;
     this.replicator = replicator;
     this.standby = new StandbyTiers(runtime, replicator, settings.tuning());
@@ -134,6 +136,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
               session =
                   new LeaderSession(
                       runtime, settings, account, metrics, children, store, replicator, uptimeId);
+              standbyMemory.setUsedBytes(0);
               session.start(standby, state);
             } else {
               session.updateMembership(state);
@@ -149,6 +152,7 @@ public final class MiningEngine implements QueryEngine, SitePreparer {
 
   private void reportCopies() {
     children.exchangeCommitReports();
+    standbyMemory.setUsedBytes(standby.getByteSize());
     store.reportLoadingTiers(standby.isLoading());
     long oldestNanos = runtime.loop().nanoTime() - Site.UNREACHABLE_SILENCE.toNanos();
     store.reportCopies(

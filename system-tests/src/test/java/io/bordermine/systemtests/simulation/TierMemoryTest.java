@@ -14,6 +14,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
@@ -186,6 +187,56 @@ class TierMemoryTest extends SimulatedClusterTest {
     assertEquals(ErrorCode.RESULT_TOO_LARGE.name(), awaitOutcome(sendQuery(1, Set.of())));
     assertTrue(lastError.contains("that are left for it"), lastError);
     assertEquals(EXACT, awaitOutcome(sendQuery(100, Set.of())));
+  }
+
+  /** Stands for tables and downloads that leave {@code freeBytes} of the leader's account. */
+  private MemoryAccount.Budget fillAccount(long freeBytes) {
+    MemoryAccount account = cluster.getLeader().getEngine().getMemoryAccount();
+    MemoryAccount.Budget requests = account.createBudget(0);
+    requests.setUsedBytes(account.getFreeBytesWithout(requests) - freeBytes);
+    return requests;
+  }
+
+  @Test
+  void largeStepWaitsForTheAccountWhileSmallTiersGoOn() {
+    startSites(2, 16 << 20, "1000x tea / 50x " + createBundle(15));
+    assertEquals(EXACT, awaitOutcome(sendQuery(1000, Set.of())));
+    MemoryAccount.Budget requests = fillAccount(1 << 20);
+    assertEquals(ErrorCode.OVERLOADED.name(), awaitOutcome(sendQuery(80, Set.of())));
+    assertTrue(peakItemsetCount * StepPlanner.BYTES_PER_ITEMSET <= 1 << 20);
+
+    CompletableFuture<String> waiting = sendQuery(80, Set.of());
+    client.insertBatch(0, "2000x jam");
+    assertEquals(EXACT, awaitOutcome(sendQuery(1000, Set.of())));
+    runSeconds(2);
+    assertFalse(waiting.isDone());
+    requests.setUsedBytes(0);
+    assertEquals(EXACT, awaitOutcome(waiting));
+  }
+
+  /** The plan has only the 900 items, and the sites name 400,000 of their pairs. */
+  @Test
+  void excessesThatOutgrowTheAccountAreAnOverload() {
+    startSites(1, 16 << 20, "2x " + createBundle(900));
+    client.insertBatch(0, "2x " + createBundle(900).replace(" ", " / 2x "));
+    MemoryAccount.Budget requests = fillAccount(1 << 20);
+    assertEquals(ErrorCode.OVERLOADED.name(), awaitOutcome(sendQuery(3, Set.of())));
+    assertTrue(lastError.contains("beside other requests"), lastError);
+    requests.setUsedBytes(0);
+    runSeconds(5);
+    assertEquals(EXACT, awaitOutcome(sendQuery(3, Set.of())));
+  }
+
+  @Test
+  void followerChargesItsTiers() {
+    startCluster(Shape.createFlat(1).withThreeCoordinators());
+    client.insertBatch(0, "50x " + createBundle(12));
+    assertEquals(EXACT, awaitOutcome(sendQuery(50, Set.of())));
+    runSeconds(5);
+    for (SimulatedCluster.Coordinator coordinator : cluster.coordinators) {
+      long byteCount = coordinator.getEngine().getMemoryAccount().getTotalBytes();
+      assertEquals(1.5, byteCount / (4096.0 * StepPlanner.BYTES_PER_ITEMSET), 0.5);
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine.context;
 
 import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -16,9 +17,14 @@ public record EngineContext(
     EngineSettings settings,
     EngineMetrics metrics,
     Runnable onProgress,
-    WorkQueue work) {
+    WorkQueue work,
+    EngineMemory memory) {
   public EngineContext(
-      NodeRuntime runtime, EngineSettings settings, EngineMetrics metrics, Runnable onProgress) {
+      NodeRuntime runtime,
+      EngineSettings settings,
+      EngineMetrics metrics,
+      MemoryAccount account,
+      Runnable onProgress) {
     this(
         runtime,
         settings,
@@ -28,7 +34,8 @@ public record EngineContext(
             runtime.workers(),
             runtime.parallelism(),
             settings.tuning().largePlanSize(),
-            settings.tuning().getDeepPlanSize()));
+            settings.tuning().getDeepPlanSize()),
+        new EngineMemory(account, settings.tuning()));
   }
 
   public EventLoop loop() {

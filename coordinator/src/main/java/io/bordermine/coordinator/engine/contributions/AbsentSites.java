@@ -194,6 +194,11 @@ public final class AbsentSites {
     return result;
   }
 
+  long getByteSize() {
+    return DECODED_BYTES_PER_ITEMSET
+        * decoders.keySet().stream().mapToLong(key -> key.state().version().size()).sum();
+  }
+
   /** A borrowed vector may be far larger than the {@code target} version. */
   private boolean hasMemoryFor(Key key, PlanVersion target) {
     long itemsetCount =

@@ -77,6 +77,8 @@ public final class TierCounts {
   private SharedPlan plan;
   private volatile int planSize;
   private volatile long maxByteSize = Long.MAX_VALUE;
+  private volatile long accountByteSize = Long.MAX_VALUE;
+  private volatile long summedByteSize;
   private PlanVersion settled;
   private boolean rounded;
   private long revision;
@@ -124,14 +126,32 @@ public final class TierCounts {
     this.absentSites = new AbsentSites(context, vectors, this);
   }
 
-  /** Makes the sums fail once the plan and the sums exceed {@code limit} bytes. */
-  public void setMaxByteSize(long limit) {
+  /**
+   * Makes the sums fail once the plan and the sums exceed {@code limit} bytes, or the {@code
+   * accountLimit} that the other users of the heap leave now.
+   */
+  public void setMaxByteSize(long limit, long accountLimit) {
     maxByteSize = limit;
+    accountByteSize = accountLimit;
+  }
+
+  /** Returns the heap of the plan and the sums at their last addition. */
+  public long getSummedByteSize() {
+    return summedByteSize;
+  }
+
+  /** Returns the heap of the absent sites' vectors that are kept for later steps. */
+  public long getDecodedByteSize() {
+    return absentSites.getByteSize();
   }
 
   private void checkSize(long byteSize) {
+    summedByteSize = byteSize;
     if (byteSize > maxByteSize) {
       throw new MemoryLimitException(maxByteSize);
+    }
+    if (byteSize > accountByteSize) {
+      throw new MemoryLimitException(accountByteSize, true);
     }
   }
 
@@ -312,15 +332,23 @@ public final class TierCounts {
 
   public void addVector(Contribution contribution, int sign) {
     if (!contribution.getSummedState().version().isEmpty()) {
-      Supplier<CompletableFuture<SiteReport>> reader = createReportReader(contribution);
+      Supplier<CompletableFuture<SiteReport>> reader = createDecoder(contribution);
+      long byteCount = estimateAdditionBytes(contribution);
       vectors.retainUntil(
           contribution.vector(),
           queue.submit(
               SumsQueue.Mode.ADD,
               sums ->
-                  reader
-                      .get()
-                      .thenAcceptAsync(report -> sums.add(report.toChanges(), sign), executor)));
+                  context
+                      .memory()
+                      .submitDecoding(
+                          planSize,
+                          byteCount,
+                          () ->
+                              reader
+                                  .get()
+                                  .thenAcceptAsync(
+                                      report -> sums.add(report.toChanges(), sign), executor))));
     }
   }
 
@@ -456,6 +484,19 @@ public final class TierCounts {
 
   /** Returns a task that decodes the vector of {@code contribution}. Any thread may start it. */
   public Supplier<CompletableFuture<SiteReport>> createReportReader(Contribution contribution) {
+    Supplier<CompletableFuture<SiteReport>> decoder = createDecoder(contribution);
+    long byteCount = estimateAdditionBytes(contribution) / 2;
+    return decodedReports.containsKey(contribution.vector())
+        ? decoder
+        : () -> context.memory().submitDecoding(planSize, byteCount, decoder);
+  }
+
+  private static long estimateAdditionBytes(Contribution contribution) {
+    return SiteReport.estimateAdditionBytes(
+        contribution.state().version().size(), contribution.vector().countBytes());
+  }
+
+  private Supplier<CompletableFuture<SiteReport>> createDecoder(Contribution contribution) {
     SiteReport decoded = decodedReports.get(contribution.vector());
     if (decoded != null) {
       return () -> CompletableFuture.supplyAsync(() -> decoded, executor);

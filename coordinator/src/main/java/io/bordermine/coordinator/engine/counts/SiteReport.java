@@ -15,6 +15,12 @@ import java.util.stream.Stream;
  * quota.
  */
 public final class SiteReport {
+  /** An added report has its counts in two dense and two sparse forms. */
+  private static final int BYTES_PER_ITEMSET = 52;
+
+  /** An excess takes about a byte in the log, and 16 bytes in each copy of a decoded report. */
+  private static final int BYTES_PER_STORED_BYTE = 64;
+
   final Plan tree;
   final PlanVersion version;
   final long quota;
@@ -46,6 +52,13 @@ public final class SiteReport {
 
     itemExcesses = new HashMap<>(replies.itemExcesses());
     itemExcesses.keySet().removeIf(name -> findItem(name) != Plan.ABSENT);
+  }
+
+  /**
+   * Returns the peak heap of decoding a vector and calling {@link #toChanges}, which doubles it.
+   */
+  public static long estimateAdditionBytes(int planSize, long storedBytes) {
+    return (long) BYTES_PER_ITEMSET * planSize + BYTES_PER_STORED_BYTE * storedBytes;
   }
 
   /** Returns the site's share of a tier's sums. */

@@ -4,6 +4,7 @@ import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SizeCurve;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
+import io.bordermine.core.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -78,22 +79,27 @@ public final class BuildHistory {
   /**
    * The tiers of one space that have been discarded in a row.
    *
-   * @param tooLarge whether the last reason was the plan's size, at a site or at the coordinator
+   * @param code the error for the last reason
    * @param wasServing whether the last tier had been built, so that its parent is not suspect
    */
   record Defects(
       int count,
       String reason,
-      boolean tooLarge,
+      ErrorCode code,
       boolean wasServing,
       double support,
       long timeNanos) {
+    /** Returns whether the last reason was the plan's size, at a site or at the coordinator. */
+    private boolean isTooLarge() {
+      return code != ErrorCode.UNAVAILABLE;
+    }
+
     boolean allowsFork() {
-      return count == 1 && (tooLarge || wasServing);
+      return count == 1 && (isTooLarge() || wasServing);
     }
 
     boolean allowsPrediction() {
-      return count == 1 && !tooLarge;
+      return count == 1 && !isTooLarge();
     }
   }
 
@@ -206,12 +212,11 @@ public final class BuildHistory {
     sizeFailures.add(failure);
   }
 
-  /** Records a tier that cannot go on. {@code tooLarge} says that it has exceeded a limit. */
+  /** Records a tier that cannot go on. Its queries get {@code code} if that repeats. */
   public void recordDefect(
-      SearchSpace space, double support, String reason, boolean tooLarge, boolean wasServing) {
+      SearchSpace space, double support, String reason, ErrorCode code, boolean wasServing) {
     int count = findDefects(space).map(Defects::count).orElse(0) + 1;
-    defects.put(
-        space, new Defects(count, reason, tooLarge, wasServing, support, clock.getAsLong()));
+    defects.put(space, new Defects(count, reason, code, wasServing, support, clock.getAsLong()));
   }
 
   /** Forgets everything, as after a change of the members. */

@@ -48,6 +48,17 @@ public record MemoryPolicy(
   }
 
   /**
+   * Returns the bytes at which a step is abandoned because the account is full. The tier always
+   * gets what its plan has been granted, and the excesses of a small step.
+   */
+  public static long computeAccountLimit(
+      TierView tier, long chargedBytes, long freeBytes, EngineTuning tuning) {
+    return Math.max(
+        Math.max(tier.getByteSize() + tier.getByteSize() / 8, chargedBytes + freeBytes),
+        (long) (MIN_STEP_MEMORY_RATIO * tuning.memoryBytes()));
+  }
+
+  /**
    * Returns the idle tiers without which {@code tier} may grow to {@code planSize}, or nothing if
    * the tiers in use and those with an irreplaceable vector leave too little memory.
    */

@@ -6,7 +6,7 @@ import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SizeCurve;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
+import io.bordermine.core.CountMemoryException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -105,15 +105,22 @@ record RefusalPolicy(List<TierView> tiers, ClusterView cluster, EngineSettings s
             cluster.history().isBackingOff(last)
                 && support <= last.support() * TierView.SUPPORT_TOLERANCE)
         .map(last ->
-            last.tooLarge()
-                ? createSizeError(
-                    demand,
-                    demand.threshold().getMinCount(demand.basketCount().orElse(0)),
-                    "needs too many counts: " + last.reason())
-                : new BordermineException(
-                    ErrorCode.UNAVAILABLE,
-                    "counting has failed %d times in a row: %s"
-                        .formatted(last.count(), last.reason())));
+            switch (last.code()) {
+              case RESULT_TOO_LARGE ->
+                  createSizeError(
+                      demand,
+                      demand.threshold().getMinCount(demand.basketCount().orElse(0)),
+                      "needs too many counts: " + last.reason());
+              case OVERLOADED ->
+                  new CountMemoryException(
+                      last.reason()
+                          + " beside other requests; retry later, or raise the threshold");
+              default ->
+                  new BordermineException(
+                      last.code(),
+                      "counting has failed %d times in a row: %s"
+                          .formatted(last.count(), last.reason()));
+            });
   }
 
   /** Returns the curve that is complete down to the lowest threshold. */

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.standby;
 
+import io.bordermine.coordinator.engine.context.DecodingQueue;
 import io.bordermine.coordinator.engine.counts.MemoryLimitException;
 import io.bordermine.coordinator.engine.policy.MemoryPolicy;
 import io.bordermine.coordinator.state.io.Tasks;
@@ -100,6 +101,10 @@ final class ReplayBudget {
     }
     byteSizesByTier.put(tierId, byteSize);
     totalByteSize += byteSize;
+  }
+
+  synchronized long getByteSize() {
+    return totalByteSize;
   }
 
   private synchronized long getFreeBytes() {

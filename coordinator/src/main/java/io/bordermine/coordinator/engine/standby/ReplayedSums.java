@@ -2,6 +2,7 @@ package io.bordermine.coordinator.engine.standby;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bordermine.coordinator.engine.context.DecodingQueue;
 import io.bordermine.coordinator.engine.context.Futures;
 import io.bordermine.coordinator.engine.context.WorkQueue;
 import io.bordermine.coordinator.engine.counts.CountSums;
@@ -43,12 +44,6 @@ import java.util.function.Supplier;
 public final class ReplayedSums {
   /** A reply in transit is for one of this many last versions. */
   private static final int RECENT_VERSION_COUNT = 64;
-
-  /** A decoded report has its counts in two dense and two sparse forms. */
-  private static final int REPORT_BYTES_PER_ITEMSET = 52;
-
-  /** An excess takes about a byte in the log, and 16 bytes in each copy of a decoded report. */
-  private static final int REPORT_BYTES_PER_STORED_BYTE = 64;
 
   private final NodeRuntime runtime;
   private final ReplyLog log;
@@ -306,8 +301,7 @@ public final class ReplayedSums {
 
   private CompletableFuture<Void> addReport(LoggedContribution contribution, int sign) {
     return submitDecoding(
-        (long) REPORT_BYTES_PER_ITEMSET * plan.getPlan().size()
-            + REPORT_BYTES_PER_STORED_BYTE * contribution.vector().countBytes(),
+        SiteReport.estimateAdditionBytes(plan.getPlan().size(), contribution.vector().countBytes()),
         () ->
             createReportReader(contribution, workers)
                 .get()

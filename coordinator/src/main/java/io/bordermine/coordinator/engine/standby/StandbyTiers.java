@@ -63,6 +63,11 @@ public final class StandbyTiers implements LogReplicator.Listener {
     return replay.tiers.values().stream().flatMap(StandbyTier::streamUnreadRecords).toList();
   }
 
+  /** Returns the estimated heap of the tiers, or 0 once a leader has taken them over. */
+  public long getByteSize() {
+    return leading ? 0 : budget.getByteSize();
+  }
+
   /** Returns whether this follower would keep queries waiting if it were elected now. */
   public boolean isLoading() {
     return !leading

@@ -52,9 +52,13 @@ public final class AbsentReports {
   }
 
   private boolean hasMemoryFor(SiteState state) {
-    long size = entries.values().stream().mapToLong(entry -> entry.state().version().size()).sum();
-    return BYTES_PER_ITEMSET * (size + state.version().size())
+    return getByteSize() + (long) BYTES_PER_ITEMSET * state.version().size()
         <= context.tuning().memoryBytes() / MEMORY_DIVISOR;
+  }
+
+  long getByteSize() {
+    return BYTES_PER_ITEMSET
+        * entries.values().stream().mapToLong(entry -> entry.state().version().size()).sum();
   }
 
   /** Returns a task that any thread may start. */

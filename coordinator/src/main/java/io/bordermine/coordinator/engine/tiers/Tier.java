@@ -28,6 +28,7 @@ import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.coordinator.engine.storage.VectorStore;
 import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import java.time.Duration;
@@ -247,10 +248,22 @@ public final class Tier implements PersistentTier {
         .or(advancer::getRefusal);
   }
 
-  /** Returns whether its defect is a limit of a site or of this coordinator. */
-  boolean isTooLarge() {
-    return advancer.getRefusal().isPresent()
-        || counts.getFailure().flatMap(MemoryLimitException::findIn).isPresent();
+  /** Returns the error for the queries of a tier whose defect repeats. */
+  ErrorCode classifyDefect() {
+    return counts
+        .getFailure()
+        .flatMap(MemoryLimitException::findIn)
+        .map(limit -> limit.isTemporary() ? ErrorCode.OVERLOADED : ErrorCode.RESULT_TOO_LARGE)
+        .orElse(
+            advancer.getRefusal().isPresent() ? ErrorCode.RESULT_TOO_LARGE : ErrorCode.UNAVAILABLE);
+  }
+
+  /** Returns the heap that it has, or that its step in progress has been granted. */
+  long getChargedBytes() {
+    int planSize = Math.max(counts.getPlan().getVersion().size(), growth.getReservedSize());
+    return Math.max(
+        Math.max(counts.getSummedByteSize(), statistics == null ? 0 : statistics.byteSize()),
+        (long) StepPlanner.BYTES_PER_ITEMSET * planSize);
   }
 
   /** Takes in the {@code changed} sites, and those whose contributions have changed. */

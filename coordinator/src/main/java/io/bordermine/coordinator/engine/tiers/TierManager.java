@@ -216,16 +216,13 @@ public final class TierManager {
     return templates;
   }
 
-  /**
-   * Returns the estimated heap of all tiers and their steps, right after {@link #collectProgress}.
-   */
-  public long getByteSize() {
-    return views.stream()
-        .mapToLong(view ->
-            Math.max(
-                view.getByteSize(),
-                (long) StepPlanner.BYTES_PER_ITEMSET * getTier(view.id()).growth.getReservedSize()))
-        .sum();
+  /** Reports the estimated heap of all tiers and their steps to the account. */
+  private void chargeTiers() {
+    long tierBytes =
+        tiers.values().stream()
+            .mapToLong(tier -> tier.getChargedBytes() + tier.getCounts().getDecodedByteSize())
+            .sum();
+    context.memory().setTierBytes(tierBytes + absentReports.getByteSize());
   }
 
   public List<Tier> getTiers() {
@@ -387,7 +384,7 @@ public final class TierManager {
                     tier.getCounts().getSpace(),
                     tier.getSupport(),
                     defect,
-                    tier.isTooLarge(),
+                    tier.classifyDefect(),
                     tier.isServing());
                 discardTier(tier, defect);
               },
@@ -396,13 +393,19 @@ public final class TierManager {
     List<Site> changedSites = directory.takeChangedSites();
     tiers.values().forEach(tier -> tier.updateSites(changedSites));
     views = tiers.values().stream().map(Tier::createView).toList();
+    chargeTiers();
+    long freeBytes = context.memory().getFreeBytes();
     for (TierView view : views) {
       Tier tier = getTier(view.id());
-      tier.getCounts()
-          .setMaxByteSize(
-              tier.growth.isIdle() && tier.isServing()
-                  ? Long.MAX_VALUE
-                  : MemoryPolicy.computeStepLimit(view, views, context.tuning()));
+      if (tier.growth.isIdle() && tier.isServing()) {
+        tier.getCounts().setMaxByteSize(Long.MAX_VALUE, Long.MAX_VALUE);
+      } else {
+        tier.getCounts()
+            .setMaxByteSize(
+                MemoryPolicy.computeStepLimit(view, views, context.tuning()),
+                MemoryPolicy.computeAccountLimit(
+                    view, tier.getChargedBytes(), freeBytes, context.tuning()));
+      }
     }
     failedTiers =
         tiers.values().stream().filter(tier -> tier.getLimitFailure().isPresent()).toList();
@@ -472,6 +475,7 @@ public final class TierManager {
     victims.ifPresent(selected -> {
       selected.forEach(view -> discardTier(getTier(view.id()), "a query needs its memory"));
       tier.growth.grantMemory(selected.isEmpty() ? Duration.ZERO : RELEASE_DELAY);
+      chargeTiers();
     });
     tier.recordMemoryDenial(tier.growth.getRequestedSize().isPresent());
   }
@@ -487,7 +491,17 @@ public final class TierManager {
                 .collect(Collectors.toMap(Tier::getId, other -> other.growth.getReservedSize())),
             observer.getSiteCapacity(),
             context.tuning())
-        .selectVictims(tier.createView(), planSize);
+        .selectVictims(tier.createView(), planSize)
+        .filter(victims -> fitsInAccount(tier, planSize, victims));
+  }
+
+  /** The other users of the heap soon end, so a step waits for them and evicts no further tier. */
+  private boolean fitsInAccount(Tier tier, int planSize, List<TierView> victims) {
+    long addedBytes =
+        (long) StepPlanner.BYTES_PER_ITEMSET * (planSize - tier.getCounts().getSettled().size());
+    long freedBytes = victims.stream().mapToLong(TierView::getByteSize).sum();
+    return Math.min(addedBytes, context.tuning().memoryBytes()) - freedBytes
+        <= context.memory().getFreeBytes();
   }
 
   /** Does the work that is due by time. */

@@ -6,6 +6,7 @@ import io.bordermine.coordinator.engine.context.EngineContext;
 import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.runtime.Network;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.Simulation;
@@ -41,6 +42,7 @@ class AdvanceRequestsTest {
                 simulated.random()),
             EngineSettings.create(false, 1000, EngineSettings.DEFAULT_ALPHA),
             EngineMetrics.register(new SimpleMeterRegistry()),
+            new MemoryAccount(4L << 30),
             () -> {});
     var requests = new AdvanceRequests(context, null, Map.of());
     assertEquals(

@@ -9,6 +9,7 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.simulation.Simulation;
@@ -33,6 +34,7 @@ class DeferredExcessesRateTest {
             runtime,
             EngineSettings.create(false, 100_000, EngineSettings.DEFAULT_ALPHA),
             EngineMetrics.register(new SimpleMeterRegistry()),
+            new MemoryAccount(4L << 30),
             () -> {}),
         _ -> {
           var addition = new CompletableFuture<Void>();

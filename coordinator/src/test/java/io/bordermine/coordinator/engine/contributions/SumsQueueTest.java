@@ -9,6 +9,7 @@ import io.bordermine.coordinator.engine.context.EngineMetrics;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.contributions.SumsQueue.Mode;
 import io.bordermine.coordinator.engine.counts.CountSums;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.simulation.Simulation;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -24,6 +25,7 @@ class SumsQueueTest {
           simulation.addNode("leader").start(),
           EngineSettings.create(false, 1000, EngineSettings.DEFAULT_ALPHA),
           EngineMetrics.register(new SimpleMeterRegistry()),
+          new MemoryAccount(4L << 30),
           () -> {});
   private final SumsQueue queue =
       new SumsQueue(context, CompletableFuture.completedFuture(new CountSums(1)));

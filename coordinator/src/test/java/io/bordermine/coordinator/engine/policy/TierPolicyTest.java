@@ -315,12 +315,15 @@ class TierPolicyTest {
   void discardedBuildIsNotTriedAgainUnchanged() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
     double support = getForkSupport(decideActions("0.02%"));
-    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false, false);
+    history.recordDefect(
+        SearchSpace.DEFAULT, support, "a vector is unreadable", ErrorCode.UNAVAILABLE, false);
     assertInstanceOf(TierAction.Create.class, decideActions("0.02%").getFirst());
     assertTrue(history.allowsPrediction(SearchSpace.DEFAULT));
-    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false, false);
+    history.recordDefect(
+        SearchSpace.DEFAULT, support, "a vector is unreadable", ErrorCode.UNAVAILABLE, false);
     assertFalse(history.allowsPrediction(SearchSpace.DEFAULT));
-    history.recordDefect(SearchSpace.DEFAULT, support, "a vector is unreadable", false, false);
+    history.recordDefect(
+        SearchSpace.DEFAULT, support, "a vector is unreadable", ErrorCode.UNAVAILABLE, false);
     assertInstanceOf(TierAction.Refuse.class, decideActions("0.02%").getFirst());
     nowNanos += Duration.ofSeconds(3).toNanos();
     assertInstanceOf(TierAction.Create.class, decideActions("0.02%").getFirst());
@@ -330,7 +333,8 @@ class TierPolicyTest {
   void failedRebuildIsNotRepeatedAtOnce() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.0005);
     assertTrue(history.allowsRebuild(tiers.getFirst()));
-    history.recordDefect(SearchSpace.DEFAULT, 0.0005, "a site refused its plan", true, false);
+    history.recordDefect(
+        SearchSpace.DEFAULT, 0.0005, "a site refused its plan", ErrorCode.RESULT_TOO_LARGE, false);
     decideActions();
     assertFalse(history.allowsRebuild(tiers.getFirst()));
     nowNanos += Duration.ofMinutes(61).toNanos();
@@ -341,9 +345,11 @@ class TierPolicyTest {
   @Test
   void lostTierIsForkedFromAnIntactOneForTheLowestWaitingThreshold() {
     addTier(SearchSpace.DEFAULT, TierState.SERVING, 0.00005);
-    history.recordDefect(SearchSpace.DEFAULT, 0.00002, "a record is corrupt", false, true);
+    history.recordDefect(
+        SearchSpace.DEFAULT, 0.00002, "a record is corrupt", ErrorCode.UNAVAILABLE, true);
     assertEquals(0.00003, getForkSupport(decideActions("0.00365%", "0.003%", "0.004%")), 1e-9);
-    history.recordDefect(SearchSpace.DEFAULT, 0.00003, "a record is corrupt", false, true);
+    history.recordDefect(
+        SearchSpace.DEFAULT, 0.00003, "a record is corrupt", ErrorCode.UNAVAILABLE, true);
     assertInstanceOf(TierAction.Create.class, decideActions("0.003%").getFirst());
   }
 

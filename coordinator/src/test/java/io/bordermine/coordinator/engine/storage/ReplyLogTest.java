@@ -11,6 +11,7 @@ import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.protocol.wire.ForecastHeader;
 import io.bordermine.protocol.wire.LogRecord;
 import io.bordermine.protocol.wire.Reply;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNode;
@@ -246,6 +247,7 @@ class ReplyLogTest {
             fixture.runtime,
             EngineSettings.create(false, 1000, EngineSettings.DEFAULT_ALPHA),
             EngineMetrics.register(new SimpleMeterRegistry()),
+            new MemoryAccount(4L << 30),
             () -> {}),
         new LogReplicator(fixture.runtime, fixture.log, "coordinator", List.of(), Optional::empty));
   }

@@ -1,4 +1,4 @@
-package io.bordermine.coordinator.engine.standby;
+package io.bordermine.coordinator.engine.context;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;

@@ -1,4 +1,4 @@
-package io.bordermine.coordinator.engine.standby;
+package io.bordermine.coordinator.engine.context;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  * Starts tasks in order while their transient memory fits in a limit, so that it does not grow with
  * the number of workers or tiers. A task that exceeds the limit runs alone. Thread-safe.
  */
-final class DecodingQueue {
+public final class DecodingQueue {
   private final LongSupplier byteLimit;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long runningBytes;
 
   private record Waiter(long byteSize, CompletableFuture<Void> admission) {}
 
-  DecodingQueue(LongSupplier byteLimit) {
+  public DecodingQueue(LongSupplier byteLimit) {
     this.byteLimit = byteLimit;
   }
 
@@ -26,9 +26,9 @@ final class DecodingQueue {
    * Charges {@code byteSize} until the future of {@code task} completes. The task must only submit
    * its work to an executor, because it may start on the thread that completes another task.
    */
-  CompletableFuture<Void> submitTask(long byteSize, Supplier<CompletableFuture<Void>> task) {
+  public <T> CompletableFuture<T> submitTask(long byteSize, Supplier<CompletableFuture<T>> task) {
     var admission = new CompletableFuture<Void>();
-    CompletableFuture<Void> result =
+    CompletableFuture<T> result =
         admission.thenCompose(_ -> task.get()).whenComplete((_, _) -> releaseBytes(byteSize));
     synchronized (this) {
       waiters.add(new Waiter(byteSize, admission));

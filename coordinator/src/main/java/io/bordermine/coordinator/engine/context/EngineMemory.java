@@ -1,0 +1,55 @@
+package io.bordermine.coordinator.engine.context;
+
+import io.bordermine.runtime.MemoryAccount;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A leader's part of the process's account: its tiers and the vectors that it decodes. */
+public final class EngineMemory {
+  private final MemoryAccount account;
+  private final EngineTuning tuning;
+  private final MemoryAccount.Budget tierMemory;
+  private final MemoryAccount.Budget decodingMemory;
+
+  // Each has its own share of the free bytes, so no tier waits for a much larger one.
+  private final DecodingQueue smallQueue = new DecodingQueue(() -> getFreeBytes() / 8);
+  private final DecodingQueue largeQueue = new DecodingQueue(() -> getFreeBytes() / 4);
+  private final DecodingQueue deepQueue = new DecodingQueue(() -> getFreeBytes() / 2);
+
+  public EngineMemory(MemoryAccount account, EngineTuning tuning) {
+    this.account = account;
+    this.tuning = tuning;
+    tierMemory = account.createBudget(tuning.memoryBytes());
+    decodingMemory = account.createBudget(tuning.memoryBytes());
+  }
+
+  /** Records the heap of all tiers, including that which their steps have been granted. */
+  public void setTierBytes(long byteCount) {
+    tierMemory.setUsedBytes(byteCount);
+  }
+
+  /** Returns by how much the tiers may grow. Decoding is left out, because it yields to them. */
+  public long getFreeBytes() {
+    return account.getFreeBytesWithout(decodingMemory);
+  }
+
+  /**
+   * Starts {@code task}, which decodes a vector of a tier with {@code planSize} itemsets, once its
+   * {@code byteCount} fit or it is the only one of its size class. Any thread may call it.
+   */
+  public <T> CompletableFuture<T> submitDecoding(
+      int planSize, long byteCount, Supplier<CompletableFuture<T>> task) {
+    DecodingQueue queue =
+        planSize > tuning.getDeepPlanSize()
+            ? deepQueue
+            : planSize > tuning.largePlanSize() ? largeQueue : smallQueue;
+    return queue.submitTask(
+        byteCount,
+        () -> {
+          decodingMemory.addUsedBytes(byteCount);
+          return CompletableFuture.completedFuture(task)
+              .thenCompose(Supplier::get)
+              .whenComplete((_, _) -> decodingMemory.addUsedBytes(-byteCount));
+        });
+  }
+}
