@@ -178,6 +178,8 @@ public interface QueryEngine {
    *     one
    * @param masksSmallCounts whether to mask them also in an answer whose threshold is below {@code
    *     minDisclosedCount}, so that no later answer inherits them
+   * @param refusesEarly whether to fail with {@code RESULT_TOO_LARGE} instead of waiting for slow
+   *     sites whose changes may make the result fit. That error names them.
    */
   record Query(
       Threshold threshold,
@@ -188,7 +190,32 @@ public interface QueryEngine {
       Scope scope,
       Restriction restriction,
       boolean expectsFewRows,
-      boolean masksSmallCounts) {
+      boolean masksSmallCounts,
+      boolean refusesEarly) {
+    /** A step of a topK search refuses early, because the search then raises its threshold. */
+    public Query(
+        Threshold threshold,
+        AllowLag allowLag,
+        Duration timeout,
+        boolean exactOnly,
+        boolean stopWhenConverged,
+        Scope scope,
+        Restriction restriction,
+        boolean expectsFewRows,
+        boolean masksSmallCounts) {
+      this(
+          threshold,
+          allowLag,
+          timeout,
+          exactOnly,
+          stopWhenConverged,
+          scope,
+          restriction,
+          expectsFewRows,
+          masksSmallCounts,
+          /* refusesEarly= */ expectsFewRows);
+    }
+
     public Query(
         Threshold threshold,
         AllowLag allowLag,

@@ -32,6 +32,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -98,6 +100,29 @@ class ConvergedAnswerTest {
     JsonNode line = api.openStream("/v1/queries", "{'topK': 3}").next();
     assertTrue(line.get("converged").asBoolean());
     assertEquals(3, line.get("itemsetCount").asInt());
+  }
+
+  /** With {@code isOutdated}, the counts that exceed the limit are those of a slow site. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void topKWaitsForASlowSiteOnlyBeforeItWouldFail(boolean isOutdated) throws Exception {
+    var counts = new CountSnapshot(PLAN, new long[] {100, 50, 8, 4});
+    api.onSubmit =
+        listener -> {
+          QueryEngine.Query query = api.queries.getLast();
+          long minCount = query.threshold().getMinCount(100);
+          if (minCount <= 20 && query.refusesEarly()) {
+            List<String> sites = isOutdated ? List.of("site-000") : List.of();
+            listener.onError(new BordermineException(ErrorCode.RESULT_TOO_LARGE, "large", sites));
+          } else {
+            listener.onAnswer(createAnswer(ItemsetListing.ofExact(counts, minCount), 100, false));
+          }
+        };
+    assertEquals(200, api.sendRequest("POST", "/v1/queries", "{'topK': 1}").statusCode());
+    assertTrue(api.queries.stream().allMatch(QueryEngine.Query::refusesEarly));
+
+    String body = api.sendRequest("POST", "/v1/queries", "{'topK': 3}").body();
+    assertTrue(body.contains(isOutdated ? "\"itemsetCount\":3" : "RESULT_TOO_LARGE"), body);
   }
 
   @Test

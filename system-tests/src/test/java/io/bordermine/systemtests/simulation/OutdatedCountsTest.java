@@ -1,11 +1,11 @@
 package io.bordermine.systemtests.simulation;
 
 import static io.bordermine.systemtests.KnownBugs.expectFailure;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
@@ -313,17 +313,18 @@ class OutdatedCountsTest extends SimulatedClusterTest {
             ALL,
             QueryEngine.Restriction.NONE,
             /* expectsFewRows= */ true,
-            false);
-    assertError(
-        ErrorCode.RESULT_TOO_LARGE,
-        awaitEnd(client.sendQuery(cluster.getLeader().getEngine(), topKStep)));
+            false,
+            /* refusesEarly= */ true);
+    AnswerStream refused = awaitEnd(client.sendQuery(cluster.getLeader().getEngine(), topKStep));
+    assertError(ErrorCode.RESULT_TOO_LARGE, refused);
+    assertEquals(List.of("site-001"), requireNonNull(refused.error).getSites());
     AnswerStream stream = sendQuery(threshold, ALL, AllowLag.SLOW, Integer.MAX_VALUE);
     runSeconds(4);
     faults.healAll();
     assertEquals(Map.of("tea", expires ? 150L : 240L), awaitEnd(stream).getCounts());
   }
 
-  /** Expected to fail: unlike other queries, it does not wait for the slow site. */
+  /** The step of a search that is repeated after an early refusal. */
   @Test
   void uncountedExpiryRefusesNoTopKStep() {
     startSites(3);
@@ -346,11 +347,11 @@ class OutdatedCountsTest extends SimulatedClusterTest {
                 ALL,
                 QueryEngine.Restriction.NONE,
                 /* expectsFewRows= */ true,
-                false));
+                false,
+                /* refusesEarly= */ false));
     runSeconds(4);
     faults.healAll();
-    assertError(ErrorCode.RESULT_TOO_LARGE, awaitEnd(stream));
-    abort("known bug O753: a result of 2 itemsets is refused for the expired ones");
+    assertEquals(Map.of("tea", 30_000L, "jam", 30_000L), awaitEnd(stream).getCounts());
   }
 
   private void delayTwoSitesOfThree() {

@@ -18,6 +18,7 @@ import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.core.BordermineException;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.analysis.ExtraMeasures;
@@ -153,6 +154,11 @@ public final class QueryEndpoint {
     /** Whether its bounds could be wider than those that a refused search has sent, or wrong. */
     private boolean omitsInterimAnswers;
 
+    /** Whether a step of a topK search was refused by counts that a slow site has outdated. */
+    private boolean hasEarlyRefusal;
+
+    private boolean awaitsSlowSites;
+
     /** The result of the last line, which the client may need if the query fails much later. */
     private ResultStore.@Nullable Lease sentResult;
 
@@ -184,10 +190,22 @@ public final class QueryEndpoint {
                   request.scope().engineScope(),
                   request.timeout(),
                   stream::keepAlive);
+      writeAnswer(runSearch(threshold));
+    }
+
+    /** A topK search mostly succeeds above a refused threshold, so only its repeat waits. */
+    private StoredAnswer runSearch(@Nullable Threshold threshold) {
       ResultView view = request.view();
-      writeAnswer(
-          new RestrictedSearch(view.filter(), view.catalog(), view.topK())
-              .runSearch(threshold, this));
+      var search = new RestrictedSearch(view.filter(), view.catalog(), view.topK());
+      try {
+        return search.runSearch(threshold, this);
+      } catch (BordermineException e) {
+        if (e.getCode() != ErrorCode.RESULT_TOO_LARGE || !hasEarlyRefusal) {
+          throw e;
+        }
+        awaitsSlowSites = true;
+        return search.runSearch(threshold, this);
+      }
     }
 
     @Override
@@ -311,6 +329,9 @@ public final class QueryEndpoint {
           return streamAnswers(threshold, endsEarly, isRepeat);
         } catch (AnswerQueue.DroppedAnswerException e) {
           // The client reads again, and gets the answer of a later cut.
+        } catch (BordermineException e) {
+          hasEarlyRefusal |= e.getCode() == ErrorCode.RESULT_TOO_LARGE && !e.getSites().isEmpty();
+          throw e;
         }
       }
     }
@@ -323,7 +344,8 @@ public final class QueryEndpoint {
               threshold,
               restriction,
               QueryParameters.computeRemainingTime(request.timeout(), startNanos),
-              disclosure);
+              disclosure,
+              request.threshold().isEmpty() && !awaitsSlowSites);
       AnswerQueue answers = new AnswerQueue(services.pendingAnswers(), stages);
       Cancellable running =
           lastQuery == null

@@ -69,7 +69,8 @@ record QueryRequest(
       Threshold engineThreshold,
       SearchRestriction restriction,
       Duration remainingTime,
-      Disclosure disclosure) {
+      Disclosure disclosure,
+      boolean refusesEarly) {
     return new QueryEngine.Query(
         engineThreshold,
         allowLag,
@@ -79,7 +80,8 @@ record QueryRequest(
         restrictScope(restriction),
         QueryEngine.Restriction.of(restriction),
         threshold.isEmpty(),
-        !disclosure.equals(Disclosure.UNRESTRICTED));
+        !disclosure.equals(Disclosure.UNRESTRICTED),
+        refusesEarly);
   }
 
   QueryEngine.Scope restrictScope(SearchRestriction restriction) {

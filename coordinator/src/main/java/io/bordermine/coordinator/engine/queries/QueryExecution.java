@@ -8,6 +8,7 @@ import io.bordermine.coordinator.engine.contributions.QueuedSnapshot;
 import io.bordermine.coordinator.engine.contributions.TierCounts;
 import io.bordermine.coordinator.engine.counts.CutChanges;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
+import io.bordermine.coordinator.engine.counts.ResultLimit;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.TierSnapshot;
 import io.bordermine.coordinator.engine.policy.Demand;
@@ -496,13 +497,28 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
                             /* converged= */ false,
                             /* unmasked= */ false,
                             Set.of())),
-                () -> state = State.WAITING));
+                () -> awaitOrRefuse(basis, lag)));
+  }
+
+  /** Continues a query whose result fits only if the changes of the slow sites shrink it. */
+  private void awaitOrRefuse(AnswerBasis basis, Lag lag) {
+    state = State.WAITING;
+    if (query.refusesEarly()) {
+      BordermineException error =
+          ResultLimit.createError(
+              basis.minCount(),
+              ResultLimit.describeLimit(context.settings()),
+              List.of(),
+              context.settings());
+      getRequest()
+          .fail(new BordermineException(error.getCode(), error.getMessage(), lag.listLateSites()));
+    }
   }
 
   /** Sums the changes of the slow sites, for which a query waits if they may avert its refusal. */
   private CutChanges sumUncountedChanges(AnswerBasis basis, Lag lag) {
-    // A refusal makes a topK search raise its threshold, and ends a watch at any cut.
-    if (query.expectsFewRows() || !isInteractive()) {
+    // A refusal ends a watch at any cut.
+    if (!isInteractive()) {
       return CutChanges.NONE;
     }
     return streamSites(lag.listLateSites())
