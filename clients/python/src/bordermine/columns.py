@@ -34,17 +34,24 @@ _PROBLEMS = {
 }
 _WORD_BOUNDARY = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
 _ZERO = re.compile(r"0[0.,]*")
-# Before a number without decimals, only a currency may precede the sign: CC-100 is a code.
 _NEGATIVE = re.compile(
-    r"(?=.*[1-9])(([A-Z]{3}|RM?|(?i:kr|rs|rp|fr|ft|lei|[ktu]shs?|dhs?)"
-    r"|[^\W\d]{0,3}(\W+|[^\x00-\x7f])|)[-\u2212\u2013(].*"
-    r"|\D*[-\u2212\u2013(] ?\d[\d'\s]*[.,][-\d.,]+\)?"
+    r"(?=.*[1-9])([\W_]*[-\u2212\u2013(].*|\D*[-\u2212\u2013(][\W_]*\d.*"
     r"|.*\d ?\W? ?(?<![.,])([-\u2212\u2013]|CR)\D*)"
 )
+# The last word of a name such as Price Zone, which only classifies prices.
+_CODE_NAME = re.compile(
+    r".*(zone|region|area|cent(er|re)|pool|list|book|group|class|category|label|name|code|type"
+    r"|tier|level|band|plan|rule|key|\b(id|no|nr|number))"
+)
+_OUTSIDE_UNIT = re.compile(r"CR$|[\W\d_]")
+
+
+def _split_words(name: Hashable) -> str:
+    return _WORD_BOUNDARY.sub(" ", str(name)).strip().lower()
 
 
 def classify_name(name: Hashable) -> str | None:
-    text = _WORD_BOUNDARY.sub(" ", str(name)).strip().lower()
+    text = _split_words(name)
     return next(
         (kind for kind, words in _KINDS.items() if re.search(f"(?<![^ ])({words})(?![^ ])", text)),
         None,
@@ -71,7 +78,7 @@ def check_unassigned_columns(
 
 def _check_no_returns(frame: pd.DataFrame, name: str) -> None:
     """Refuse a negative amount, the only sign of a return in a frame without quantities."""
-    if any(map(_NEGATIVE.fullmatch, _list_texts(get_column(frame, name)))):
+    if _has_negative_number(get_column(frame, name)):
         raise create_input_error(
             f"column {name!r} has a negative number, which may be a return; pass"
             f" quantity_column={name!r} to count only items with a positive sum in their"
@@ -81,8 +88,19 @@ def _check_no_returns(frame: pd.DataFrame, name: str) -> None:
 
 def _changes_receipts(column: "pd.Series[Any]", kind: str, has_status: bool) -> bool:
     if kind == "quantity":
-        return any(_NEGATIVE.fullmatch(t) or _ZERO.fullmatch(t) for t in _list_texts(column))
+        return _has_negative_number(column) or any(map(_ZERO.fullmatch, _list_texts(column)))
     return not (kind == "row_type" and has_status) or len(_list_texts(column)) > 1
+
+
+def _has_negative_number(column: "pd.Series[Any]") -> bool:
+    """No cell shows whether ``R-5`` is a number or a code, so the column decides."""
+    texts = _list_texts(column)
+    signed_texts = set(filter(_NEGATIVE.fullmatch, texts))
+    if not signed_texts or not _CODE_NAME.fullmatch(_split_words(column.name)):
+        return bool(signed_texts)
+    # R-5 beside R5 is a number in any column.
+    units = {_OUTSIDE_UNIT.sub("", t) for t in texts - signed_texts if any(map(str.isdigit, t))}
+    return not {"", *units}.isdisjoint(_OUTSIDE_UNIT.sub("", text) for text in signed_texts)
 
 
 def _list_texts(column: "pd.Series[Any]") -> set[str]:

@@ -2,9 +2,10 @@
 
 import datetime
 from collections import Counter
-from collections.abc import Hashable, Iterable, Mapping, Sequence
-from itertools import groupby
+from collections.abc import Collection, Hashable, Iterable, Mapping, Sequence
+from itertools import compress, groupby
 
+from bordermine.columns import classify_name
 from bordermine.errors import create_input_error
 from bordermine.ids import ID_SEPARATOR
 
@@ -17,10 +18,16 @@ ReceiptKey = tuple[Hashable, str]
 """A partition and an id."""
 
 
-def check_zero_id(keys: Sequence[ReceiptKey]) -> None:
+def check_zero_id(keys: Sequence[ReceiptKey], id_columns: Collection[str]) -> None:
     """Refuse the id 0 if only its rows are scattered, or the other ids do not continue it."""
+    # Tills may be numbered from 0.
+    is_checked = [len(id_columns) == 1 or classify_name(name) != "till" for name in id_columns]
     ids = {text for _, text in keys}
-    zero_ids = {text for text in ids if not all(f.strip("0") for f in text.split(ID_SEPARATOR))}
+    zero_ids = {
+        text
+        for text in ids
+        if not all(f.strip("0") for f in compress(text.split(ID_SEPARATOR), is_checked))
+    }
     if not zero_ids:
         return
     run_counts = Counter(key for key, _ in groupby(keys))

@@ -159,7 +159,7 @@ def read_receipts(
     sign = get_sales_sign(receipts, options.get("sales_sign"))
     keys = list(zip(zip(sites, dates, strict=True), ids, strict=True))
     if not options.get("allow_zero_id"):
-        check_zero_id(list(compress(keys, rows)))
+        check_zero_id(list(compress(keys, rows)), id_columns.values())
     max_hours = options.get("max_basket_hours", DEFAULT_MAX_BASKET_HOURS)
     check_time_spans(compress(zip(keys, times or written_times, strict=False), rows), max_hours)
     if "time_column" not in roles and options.get("date_column") != _NO_COLUMN:

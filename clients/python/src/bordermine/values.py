@@ -77,7 +77,8 @@ def _check_no_amount(receipt_id: str, item_cell: Any, texts: Sequence[str]) -> N
     """Refuse an amount that belongs to a receipt, but to none of its items."""
     item = "" if pd.api.types.is_list_like(item_cell) else format_value(item_cell).strip()
     # A total is no part of the receipt.
-    if not TOTAL_ITEM.fullmatch(item) and re.search("[1-9]", "".join(texts)):
+    is_total = TOTAL_ITEM.fullmatch(item) or item.lower() in ("sum", "sum:")
+    if not is_total and re.search("[1-9]", "".join(texts)):
         raise create_input_error(
             f"a row of receipt {receipt_id!r} has the value {texts[0]!r} but no item, so the"
             " receipt's value would lack it; write an item such as 'discount', or drop such rows"

@@ -25,17 +25,6 @@ public final class CellValues {
   private static final int MAX_QUOTED_LENGTH = 60;
   private static final Pattern QUANTITY = Pattern.compile("(-?\\d+([.,]\\d+)?)?");
 
-  /**
-   * A sign or a parenthesis before the digits, or a sign or CR after them, but not {@code 12,-}.
-   * Before a number without decimals, only a currency may precede the sign: {@code CC-100} is a
-   * code.
-   */
-  private static final Pattern NEGATIVE =
-      Pattern.compile(
-          "(?=.*[1-9])(?:(?:[A-Z]{3}|RM?|(?i:kr|rs|rp|fr|ft|lei|[ktu]shs?|dhs?)|\\p{L}{0,3}(?:[^\\p{L}\\d]+|\\P{ASCII})|)[-\u2212\u2013(].*"
-              + "|\\D*[-\u2212\u2013(] ?\\d[\\d'\\h]*[.,][-\\d.,]+\\)?"
-              + "|.*\\d ?\\p{Sc}? ?(?:[-\u2212\u2013]|CR)\\D*)");
-
   private CellValues() {}
 
   /**
@@ -150,15 +139,5 @@ public final class CellValues {
 
   public static boolean isTrue(String cell) {
     return TRUE_VALUES.contains(cell.toLowerCase(Locale.ROOT));
-  }
-
-  /** Returns whether {@code cell} may be a number below 0, in any notation and with any unit. */
-  public static boolean mayBeNegative(String cell) {
-    for (int index = 0; index < cell.length(); index++) {
-      if (cell.charAt(index) < ',' || cell.charAt(index) == '-' || cell.charAt(index) > '9') {
-        return NEGATIVE.matcher(cell).matches();
-      }
-    }
-    return false;
   }
 }

@@ -368,11 +368,9 @@ class FeedFilesTest extends FeedFixture {
   void codeThatStartsLikeACurrencyIsNoReturn() throws IOException {
     try (DirectoryFeed feed = openFeed("")) {
       addFile("sales.csv", "site,date,receipt,item,Price Zone\na,2024-03-01,1,jam,FR-01\n");
-      assertContains("sales.csv: rejected", loadFiles(feed));
+      assertContains("sales.csv: done", loadFiles(feed));
     }
-    assertContains(
-        "may be a return", Files.readString(directory.resolve("rejected/sales.csv.error.txt")));
-    abort("known bug O904: the code is taken for a negative price");
+    assertBaskets("jam");
   }
 
   @Test

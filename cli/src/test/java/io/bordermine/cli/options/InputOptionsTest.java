@@ -409,6 +409,14 @@ final class InputOptionsTest {
   }
 
   @Test
+  void cellWithTheWholeValueShowsThatItIsNoConjunction() throws IOException {
+    // A no-break space is a space to the reader, and keeps the value one argument.
+    String option = "--where SKU!=egg\u00a0and\u00a0ham";
+    assertEquals("ham", readBaskets(option, writeFile("a", "Bill,SKU~1,ham~1,egg and ham")));
+    assertRefused(option, "'ham', which may mean", writeFile("b", "Bill,SKU~1,ham~1,fig"));
+  }
+
+  @Test
   void reportsColumnsAndSkippedRows() throws IOException {
     Path file = writeFile("a", "Bill,SKU,Price~1,egg,2~2,,3~Bill,SKU,Price~Total,,5");
     readBaskets(null, file);

@@ -272,7 +272,7 @@ public final class DateParser {
   /**
    * Returns the date in {@code dateText}, without any padding time, followed by {@code timeText}.
    */
-  public static String joinDateAndTime(String dateText, String timeText) {
+  public static String joinDateAndTime(String dateText, String timeText, LocalTime dayStart) {
     if (timeText.indexOf(':') < 0) {
       throw new InputException(
           CellValues.quoteValue(timeText)
@@ -290,12 +290,17 @@ public final class DateParser {
         timeIndex < timeText.length()
             && " T".indexOf(timeText.charAt(timeIndex)) >= 0
             && PLACEHOLDER_DATE.matcher(timeText).region(0, timeIndex).matches();
-    if (hasPlaceholder) {
+    if (hasPlaceholder && mayMoveDate(timeText.substring(timeIndex + 1), dayStart)) {
       checkPlaceholder(dateText.substring(0, paddingIndex), timeText.substring(0, timeIndex));
     }
     return dateText.substring(0, paddingIndex)
         + " "
         + (hasPlaceholder ? timeText.substring(timeIndex + 1) : timeText);
+  }
+
+  private static boolean mayMoveDate(String timeText, LocalTime dayStart) {
+    LocalTime time = TIME_OF_DAY.matcher(timeText).matches() ? findTimeOfDay(timeText) : null;
+    return time == null || time.isBefore(dayStart);
   }
 
   /** A date next to that of the date column may be the real one of a night sale. */

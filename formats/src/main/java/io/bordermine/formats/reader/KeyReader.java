@@ -106,7 +106,7 @@ final class KeyReader {
       // The parser's last time no longer belongs to dateText.
       dateText = null;
       try {
-        rowDateCode = grouper.getDateParser().parseDate(getDateText(cells), rowSite);
+        rowDateCode = grouper.getDateParser().parseDate(getDateText(cells, rowSite), rowSite);
       } catch (BordermineException _) {
         // An accepted row with this site and date would be refused.
         return;
@@ -184,7 +184,7 @@ final class KeyReader {
   }
 
   private void readDate(List<?> cells, String nextSite) {
-    String text = getDateText(cells);
+    String text = getDateText(cells, nextSite);
     boolean sameSite = nextSite.equals(site);
     if (sameSite && text.equals(dateText)) {
       return;
@@ -204,11 +204,14 @@ final class KeyReader {
     }
   }
 
-  private String getDateText(List<?> cells) {
+  private String getDateText(List<?> cells, String rowSite) {
     String date = cells.get(layout.dateColumn()).toString();
     return layout.timeColumn() < 0 || date.isEmpty()
         ? date
-        : DateParser.joinDateAndTime(date, cells.get(layout.timeColumn()).toString());
+        : DateParser.joinDateAndTime(
+            date,
+            cells.get(layout.timeColumn()).toString(),
+            grouper.getDateParser().getDayRule(rowSite).dayStart());
   }
 
   private String requireValue(Object cell, int column, ColumnRole role) {

@@ -26,7 +26,7 @@ final class RowFilter {
   private static final int MAX_CACHED_CELLS = 1 << 16;
 
   private final List<RowCondition> conditions;
-  private final List<ConditionCheck> checks;
+  private final List<ConditionCheck> checks = new ArrayList<>();
 
   /** For each condition, whether it accepts each recent cell. */
   private final List<Map<String, Boolean>> results = new ArrayList<>();
@@ -40,20 +40,22 @@ final class RowFilter {
     columns = layout.filterColumns();
     flagged = new boolean[columns.length];
     acceptsEmptyCell = new boolean[columns.length];
-    checks = conditions.stream().map(ConditionCheck::new).toList();
     for (int index = 0; index < columns.length; index++) {
       int column = columns[index];
       results.add(new HashMap<>());
       acceptsEmptyCell[index] = conditions.get(index).acceptsCell("");
+      boolean hasKeys =
+          column == layout.siteColumn()
+              || IntStream.concat(
+                      IntStream.of(layout.basketColumns()), IntStream.of(layout.itemColumns()))
+                  .anyMatch(other -> other == column);
+      checks.add(new ConditionCheck(conditions.get(index), hasKeys));
       // A key is equal in all rows of a basket, and an item belongs to its row.
       flagged[index] =
           !conditions.get(index).perRow()
               && layout.basketColumns().length > 0
-              && column != layout.siteColumn()
               && column != layout.dateColumn()
-              && IntStream.concat(
-                      IntStream.of(layout.basketColumns()), IntStream.of(layout.itemColumns()))
-                  .noneMatch(other -> other == column);
+              && !hasKeys;
     }
   }
 
@@ -81,6 +83,8 @@ final class RowFilter {
       accepted = condition.acceptsCell(cell);
       if (accepted == condition.negated()) {
         checks.get(conditionIndex).checkCell(cell);
+      } else {
+        checks.get(conditionIndex).addListedCell(cell);
       }
       if (cache.size() == MAX_CACHED_CELLS) {
         cache.clear();
@@ -88,6 +92,11 @@ final class RowFilter {
       cache.put(cell, accepted);
     }
     return accepted;
+  }
+
+  /** Checks the cells of all rows. */
+  void checkColumns() {
+    checks.forEach(ConditionCheck::checkColumn);
   }
 
   /** Returns whether a row, or any row of a basket, meets all conditions. */

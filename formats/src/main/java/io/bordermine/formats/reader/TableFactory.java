@@ -9,12 +9,14 @@ import io.bordermine.formats.LoadRules;
 import io.bordermine.formats.parsing.BatchDecoder;
 import io.bordermine.formats.parsing.ChunkBuilder;
 import io.bordermine.formats.parsing.ParquetTable;
+import io.bordermine.formats.schema.ColumnKind;
 import io.bordermine.formats.schema.IdColumn;
 import io.bordermine.formats.schema.TableLayout;
 import io.bordermine.formats.validation.AttachedQuantityCheck;
 import io.bordermine.formats.validation.ItemCheck;
 import io.bordermine.formats.validation.UnassignedColumnCheck;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -174,6 +176,12 @@ final class TableFactory {
         IdColumn.resolveFields(
             layout, tableSettings, index -> typesByColumn.apply(header.get(index)));
     idFields = idColumns.stream().map(IdColumn::field).toList();
+    BitSet tillFields = new BitSet();
+    for (int field = 0; field < idColumns.size(); field++) {
+      String name = header.get(idColumns.get(field).index());
+      tillFields.set(field, ColumnKind.classifyName(name) == ColumnKind.TILL);
+    }
+    grouper.getZeroIdCheck().setTillFields(tillFields);
     checkKeyColumns(layout);
     grouper.selectPart(TablePart.createPart(file, layout, oneTable));
     return new TableReader(

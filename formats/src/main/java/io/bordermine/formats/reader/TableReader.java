@@ -31,6 +31,9 @@ final class TableReader implements RowSink {
   private static final int MIN_MATRIX_ROW_COUNT = 3;
   private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub[ -]?)?totals?:?");
 
+  /** A total only if it is a null value, since it may be a product too. */
+  private static final Pattern SUM_LABEL = Pattern.compile("(?i)sum:?");
+
   private final List<String> fileHeader;
   private final List<String> partitionValues;
   private final InputSettings settings;
@@ -307,11 +310,14 @@ final class TableReader implements RowSink {
 
   /** Returns whether the partition columns meet the row filter. */
   boolean acceptsPartition() {
-    return RowFilter.isAccepted(rowFilter.computeFlags(appendPartition(List.of())));
+    int flags = rowFilter.computeFlags(appendPartition(List.of()));
+    rowFilter.checkColumns();
+    return RowFilter.isAccepted(flags);
   }
 
   /** Checks the evidence of all rows, and describes the reading. */
   String finishRows() {
+    rowFilter.checkColumns();
     if (rowCount > 0 && emptyRowCount == rowCount) {
       throw new InputException(
           "the item column '%s' has no values; pass --item-column"
@@ -432,7 +438,7 @@ final class TableReader implements RowSink {
     String item = itemColumn < cells.size() ? cells.get(itemColumn).toString() : "";
     String amount = cells.get(layout.valueColumn()).toString();
     // A total is no part of the basket.
-    if ((item.isEmpty() || !isTotalLabel(item))
+    if ((item.isEmpty() || !(isTotalLabel(item) || SUM_LABEL.matcher(item).matches()))
         && amount.chars().anyMatch(digit -> digit >= '1' && digit <= '9')) {
       throw new InputException(
           "the row has the value %s but no item, so its basket's value would lack it; write an item such as 'discount', or pass --where '%s!=%s' to skip such rows"

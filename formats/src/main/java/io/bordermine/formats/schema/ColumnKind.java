@@ -35,6 +35,11 @@ public enum ColumnKind {
   private static final Pattern WORD_BOUNDARY =
       Pattern.compile("[^\\p{L}\\p{N}]+|(?<=[a-z])(?=[A-Z])");
 
+  /** The last word of a name such as {@code Price Zone}, which only classifies prices. */
+  private static final Pattern CODE_NAME =
+      Pattern.compile(
+          ".*(zone|region|area|cent(er|re)|pool|list|book|group|class|category|label|name|code|type|tier|level|band|plan|rule|key|\\b(id|no|nr|number))");
+
   /** Matches whole words of a name in lower case. */
   private final Pattern words;
 
@@ -43,10 +48,19 @@ public enum ColumnKind {
   }
 
   public static ColumnKind classifyName(String name) {
-    String text = WORD_BOUNDARY.matcher(name).replaceAll(" ").strip().toLowerCase(Locale.ROOT);
+    String text = splitWords(name);
     return Arrays.stream(values())
         .filter(kind -> kind.words.matcher(text).find())
         .findFirst()
         .orElse(UNKNOWN);
+  }
+
+  /** Returns whether a column that is named after a number has codes instead. */
+  public static boolean namesCode(String name) {
+    return CODE_NAME.matcher(splitWords(name)).matches();
+  }
+
+  private static String splitWords(String name) {
+    return WORD_BOUNDARY.matcher(name).replaceAll(" ").strip().toLowerCase(Locale.ROOT);
   }
 }

@@ -45,6 +45,7 @@ public final class UnassignedColumnCheck {
   private final List<Integer> columns;
   private final int[] checkedColumns;
   private final ColumnKind[] checkedKinds;
+  private final NegativeNumberCheck[] signChecks;
 
   private final Map<String, String> firstStatuses;
 
@@ -98,6 +99,11 @@ public final class UnassignedColumnCheck {
                 })
             .toArray();
     checkedKinds = IntStream.of(checkedColumns).mapToObj(this::getKind).toArray(ColumnKind[]::new);
+    signChecks =
+        IntStream.of(checkedColumns)
+            .mapToObj(layout.header()::get)
+            .map(NegativeNumberCheck::new)
+            .toArray(NegativeNumberCheck[]::new);
     timeColumn =
         hasIds()
                 && (layout.dateColumn() >= 0 || !settings.isStated(ColumnRole.DATE))
@@ -206,9 +212,9 @@ public final class UnassignedColumnCheck {
       String cell = column < cells.size() ? cells.get(column).toString() : "";
       boolean changesBaskets =
           switch (checkedKinds[index]) {
-            case AMOUNT -> CellValues.mayBeNegative(cell);
+            case AMOUNT -> signChecks[index].revealsNegativeNumber(cell);
             case QUANTITY ->
-                CellValues.mayBeNegative(cell)
+                signChecks[index].revealsNegativeNumber(cell)
                     || (cell.startsWith("0") && ZERO.matcher(cell).matches());
             case DATE -> !cell.isEmpty() && hasOtherDate(basketHash.getAsLong() + column, cell);
             default ->

@@ -3,6 +3,7 @@ package io.bordermine.formats.validation;
 import io.bordermine.formats.BasketChunk;
 import io.bordermine.formats.CellValues;
 import io.bordermine.formats.InputException;
+import java.util.BitSet;
 import java.util.LongSummaryStatistics;
 
 /**
@@ -17,11 +18,17 @@ public final class ZeroIdCheck {
   private static final int MIN_UNSORTED_BASKET_COUNT = 8;
 
   private final LongSummaryStatistics otherNumbers = new LongSummaryStatistics();
+  private BitSet tillFields = new BitSet();
   private long otherCodeCount;
   private boolean isOtherIdScattered;
   private boolean isUnsorted;
   private boolean isZeroScattered;
   private boolean hasZeroWithSeveralRows;
+
+  /** States the indexes of the id's fields that number tills, which may start at 0. */
+  public void setTillFields(BitSet fields) {
+    tillFields = fields;
+  }
 
   /**
    * Adds a row with an item.
@@ -62,15 +69,20 @@ public final class ZeroIdCheck {
     }
   }
 
-  private static boolean hasZeroField(String id) {
+  private boolean hasZeroField(String id) {
     boolean isZero = true;
+    int field = 0;
     for (int index = 0; index < id.length(); index++) {
       char character = id.charAt(index);
-      if (character == BasketChunk.ID_SEPARATOR && isZero) {
+      if (character != BasketChunk.ID_SEPARATOR) {
+        isZero &= character == '0';
+      } else if (isZero && !tillFields.get(field)) {
         return true;
+      } else {
+        isZero = true;
+        field++;
       }
-      isZero = character == BasketChunk.ID_SEPARATOR || (isZero && character == '0');
     }
-    return isZero;
+    return isZero && (field == 0 || !tillFields.get(field));
   }
 }
