@@ -43,7 +43,7 @@ Modification times alone cannot order two files: a clock may be wrong, and a nam
 | The file with the earlier time | The receipts that both have |
 |---|---|
 | Arrived no later than the other | Are the other's, and both files are done |
-| [Arrived later](../bugs/loading/l772-uncertain-order.md), has that time from a rejected file, or [gained the receipt by growing](../bugs/loading/l770-follow-growth.md) | Stay as the first loaded file has them. If any differs, the second moves to the rejected directory after its load. |
+| [Arrived later](../bugs/loading/l772-uncertain-order.md), has that time from a rejected file or [may have copied the receipt from one](../bugs/loading/l1002-last-line-and-copies.md), or [gained the receipt by growing](../bugs/loading/l770-follow-growth.md) | Stay as the first loaded file has them. If any differs, the second moves to the rejected directory after its load. |
 
 Refusing the whole file would keep its other receipts from counting until an operator acts.
 

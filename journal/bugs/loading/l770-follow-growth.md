@@ -24,7 +24,7 @@ The appended correction is reported and not applied: it may be the late rest of 
 L772 and L776 to L778 continue in [their own file](l772-uncertain-order.md), with the reasons for which their first options were rejected.
 
 **O773.** An export's time is an hour ahead, and a later correction's 5 s. The correction is rejected. One clock that is an hour ahead gives the same times and arrivals if it delivers an old file late.
-Ordering by arrival would let that file undo a correction in silence, so the refusal stays. Its test is expected to fail.
+Ordering by arrival would let that file undo a correction in silence, so the refusal stays, as a [limit](l772-uncertain-order.md#limits).
 
 ## Review of the tests that L570 changed
 

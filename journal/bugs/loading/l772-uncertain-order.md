@@ -21,7 +21,7 @@ with an earlier time, and the comparison with the time of a load. Files of one l
 **Cost.** An older export that arrives shortly after its correction used to be done. It has the same effect now, but moves to the rejected directory. If a late file overtakes a newer one that is still growing,
 the newer one is rejected instead. Without `--replace`, the file that arrived first wins a conflict, and the other is rejected as before.
 
-## L772: a pause inside the last id (fixed, and [since narrowed](l900-inherited-position.md))
+## L772: a pause inside the last id (first fix; [replaced](l1002-last-line-and-copies.md))
 
 A producer paused after the `10` of the id `101`, and that line replaced or added receipt 10. The same holds for the site `s1` of `s12`, the date `2024-03-1`, and a time that lacks its `PM` or zone.
 
@@ -37,7 +37,7 @@ a site that starts no other site's name, and a date that starts no other date ar
 
 **Cost.** A feed whose complete files have the id last and no final line break needs the option. **Limit.** A time that lacks its `PM` or zone is noticed only by comparison with the row before it.
 
-## L776: a repaired file undid a correction (narrowed)
+## L776: a repaired file undid a correction (first fix; [replaced](l1002-last-line-and-copies.md))
 
 A repair was recognized only by the rejected file's name, for a week, and after a removal only by an equal line.
 
@@ -63,6 +63,19 @@ The expiry of a till's batch records no event, because an event for the date wou
 Recording the keys at the expiry, the first idea, would have made each till's expiry read its payload.
 
 **Cost.** A fenced write reads the headers since its fence, and the payloads that tills have expired on its date meanwhile. Not timed.
+
+## Limits
+
+The feed sees a name, bytes, a modification time and an arrival. Each row has two histories that are equal in all four, and need opposite results.
+
+| Seen | One history | The other |
+|---|---|---|
+| A file of 10 minutes ago, and 2 s later one of 2 hours ago | `rsync -a` sends `correction.csv` before `export.csv` | An export, and its correction from a till whose clock is set to another zone |
+| A file a day ahead, and then one an hour ahead (O773) | One fast clock, and a late export | Two fast clocks, and a correction |
+
+So no rule is right for both. The default keeps the stored receipts, loads the others, and rejects the file with a count. In the first history the counts are then right, and in the second the message names the command that
+makes them so. `--synchronized-clocks` states that the first always holds. To call the second file done whenever both have waited together would pass the first history without a message, and lose the second's correction in silence.
+`FeedOrderTest.olderFileThatArrivesWhileANewerOneWaitsUndoesNothing` and `fileWhoseClockIsLessFarAheadIsReportedUntilItIsLoadedManually` assert this.
 
 ## Tests
 

@@ -15,7 +15,7 @@ were done. The first kind needed no outage if the export was delivered late with
 
 **Test.** `FeedOrderTest.correctionWithAnInheritedPositionIsReportedAfterAnOutage` and `onlyAFileAfterItsOwnTimeReplacesAPossibleRepair` failed before.
 
-## O901: complete files without a final line break were refused (narrowed)
+## O901: complete files without a final line break were refused ([fixed anew](l1002-last-line-and-copies.md))
 
 **How it showed.** 9 of 16 complete CSV files without a final line break were rejected: each with the id last, the site `s1` beside `s12`, the date `2026/4/1`, and a time without seconds. Release 0.5.0 loads all.
 RFC 4180 allows such a file, and joining lines writes one, so a whole feed stopped.
@@ -38,12 +38,12 @@ The history now stores both times for gained receipts, as for L900, and such a f
 
 `FollowModelTest` expected that replacement. It now gives a growth the time just after the newest file's, and allows a rejection for a gained receipt of a file from before that time.
 
-## O903: a second re-export of a rejected file is rejected (open)
+## O903: a second re-export of a rejected file is rejected ([since fixed](l1002-last-line-and-copies.md))
 
 A day's export is rejected, its re-export loads, and a later re-export with a correction is rejected with a count. The feed cannot tell that from a correction followed by the real repair, where loading it would undo
 the correction in silence, so the refusal stays. `FeedOrderTest.secondReExportOfARejectedFileApplies` is expected to fail.
 
-## O904: a code in a column named like a price is refused (open)
+## O904: a code in a column named like a price is refused ([since fixed](w1000-column-decides-the-sign.md))
 
 Since [W880](w880-currency-before-the-sign.md), `FR-01` in `Price Zone`, `R-100` in `Cost Center` and `Retail-2.0` in `Price List` are refused as possible returns in a table without quantities. The message names the option.
 A return that counts as a sale is worse, and no rule on the cell alone separates `R-100` from `R-5`. `FeedFilesTest.codeThatStartsLikeACurrencyIsNoReturn` is expected to fail.

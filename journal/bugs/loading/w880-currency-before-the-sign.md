@@ -8,6 +8,6 @@
 
 **Fix.** Any text may precede the sign of a number with decimals. A whole number looks like a code, so it needs a currency: three capitals, a short word that ends outside ASCII, or one of a few symbols such as `kr`, `R` and `Rp`.
 
-**Limit.** A whole number after another ASCII symbol, such as `Q-5`, still counts as a code. To refuse all of them would refuse `A-2` in a column `Price Group`.
+**Limit, since [removed](w1000-column-decides-the-sign.md).** A whole number after another ASCII symbol, such as `Q-5`, still counts as a code. To refuse all of them would refuse `A-2` in a column `Price Group`.
 
 **Test.** Thirteen cases of `cell-cases.txt`, for Java and Python. Nine of them failed in Java before the fix; Python was not run on the earlier code.

@@ -41,7 +41,7 @@ _NEGATIVE = re.compile(
 # The last word of a name such as Price Zone, which only classifies prices.
 _CODE_NAME = re.compile(
     r".*(zone|region|area|cent(er|re)|pool|list|book|group|class|category|label|name|code|type"
-    r"|tier|level|band|plan|rule|key|\b(id|no|nr|number))"
+    r"|tier|level|band|plan|rule|scheme|segment|model|method|key|\b(id|no|nr|number))"
 )
 _OUTSIDE_UNIT = re.compile(r"CR$|[\W\d_]")
 

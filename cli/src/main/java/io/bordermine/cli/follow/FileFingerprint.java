@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param creationTime tells a reused {@code inode} apart; null if the file system stores none
  * @param checksum of the first {@code size} bytes
  */
-record FileFingerprint(
-    long inode, @Nullable Instant creationTime, long size, long checksum, ContentSample sample) {
+record FileFingerprint(long inode, @Nullable Instant creationTime, long size, long checksum) {
   private static final int BUFFER_BYTES = 1 << 16;
 
   /** {@code changedDirectory} shows whether the file system stores creation times. */
@@ -34,8 +33,7 @@ record FileFingerprint(
         readInode(file),
         hasCreationTime ? attributes.creationTime().toInstant() : null,
         version.size(),
-        computeChecksum(file, version.size()),
-        ContentSample.readSample(file));
+        computeChecksum(file, version.size()));
   }
 
   /** Returns whether {@code file} is the same file, and still starts with the same bytes. */
@@ -43,8 +41,12 @@ record FileFingerprint(
     var attributes = Files.readAttributes(file, BasicFileAttributes.class);
     return readInode(file) == inode
         && (creationTime == null || creationTime.equals(attributes.creationTime().toInstant()))
-        && attributes.size() >= size
-        && computeChecksum(file, size) == checksum;
+        && hasEqualStart(file);
+  }
+
+  /** Returns whether {@code file}, which may be another one, starts with the same bytes. */
+  boolean hasEqualStart(Path file) throws IOException {
+    return Files.size(file) >= size && computeChecksum(file, size) == checksum;
   }
 
   private static long readInode(Path file) throws IOException {

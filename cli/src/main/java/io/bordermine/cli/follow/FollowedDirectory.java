@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,9 +192,7 @@ public final class FollowedDirectory implements Closeable {
     var fingerprint = FileFingerprint.readFingerprint(file, directory);
     Map<String, FileOrder> earlierOrders = findEarlierVersions(file);
     order =
-        (earlierOrders.isEmpty()
-                ? streamRepairedOrders(fingerprint)
-                : earlierOrders.values().stream())
+        earlierOrders.values().stream()
             .min(Comparator.comparing(FileOrder::getTime))
             .map(inherited -> inherited.withOwnOrder(getArrival(file).order))
             .orElse(getArrival(file).order);
@@ -207,20 +204,21 @@ public final class FollowedDirectory implements Closeable {
         voidKeys.addAll(getVoidKeys(earlierId));
       }
     }
+    Map<String, String> batchIds = findTruncatedBatchIds(file);
     if (progress != null && progress.isMoved()) {
       // The same version is delivered again.
       moves.forgetFile(id, progress);
     }
     progressFiles.writeProgress(
         id,
-        Progress.of(file.name(), order, fingerprint)
+        Progress.of(file.name(), order, fingerprint, batchIds)
             .withOutcome(getLoadedSites(file), null, voidKeys));
     return order;
   }
 
   /**
    * Returns by id the positions of the versions that {@code file} continues or succeeds by name. It
-   * succeeds no rejected file that was removed before its arrival, unless they share a line.
+   * succeeds no rejected file that was removed before its arrival.
    */
   private Map<String, FileOrder> findEarlierVersions(FileVersion file) throws IOException {
     Map<String, FileOrder> orders = new HashMap<>();
@@ -240,8 +238,7 @@ public final class FollowedDirectory implements Closeable {
       } else if (earlier.refusal() != null
           && earlier.isMoved()
           && !moves.isStillRejected(earlier)
-          && (earlier.state() != State.REMOVED
-              || fingerprint.sample().sharesLineWith(file.path()))) {
+          && earlier.state() != State.REMOVED) {
         orders.put(entry.getKey(), order.inheritAs(Origin.REJECTED_FILE));
       }
     }
@@ -249,17 +246,70 @@ public final class FollowedDirectory implements Closeable {
   }
 
   /**
-   * Returns the positions of the rejected files, of any name, that may have been edited into it.
+   * Returns the batches of the last line of a shorter version. A repeated transfer is another file
+   * with the same start.
    */
-  private Stream<FileOrder> streamRepairedOrders(FileFingerprint current) {
-    return progressFiles.listProgress().values().stream()
-        .filter(earlier ->
-            earlier.refusal() != null
-                && !earlier.refusal().contains(LOADED_NOTICE)
-                && earlier.fingerprint() != null
-                && earlier.fingerprint().sample().mayBeEditedInto(current.sample()))
-        .flatMap(earlier -> Stream.ofNullable(earlier.order()))
-        .map(order -> order.inheritAs(Origin.REJECTED_FILE));
+  private Map<String, String> findTruncatedBatchIds(FileVersion file) throws IOException {
+    Progress earlier =
+        progressFiles.listProgress().values().stream()
+            .filter(
+                other -> other.hasName(file.name()) && !other.getUnterminatedBatchIds().isEmpty())
+            .max(
+                Comparator.comparing(
+                    other -> requireNonNull(other.order()).findLatestOrder().arrivalTime()))
+            .orElse(null);
+    FileFingerprint start = earlier == null ? null : earlier.fingerprint();
+    return start != null && start.size() < file.size() && start.hasEqualStart(file.path())
+        ? requireNonNull(earlier).getUnterminatedBatchIds()
+        : Map.of();
+  }
+
+  /** Returns by site the batches that the next attempt must expire before it writes. */
+  public Map<String, String> getUnterminatedBatchIds(FileVersion file) {
+    return requireProgress(file).getUnterminatedBatchIds();
+  }
+
+  public void writeUnterminatedBatchIds(FileVersion file, Map<String, String> batchIds)
+      throws IOException {
+    Progress progress = requireProgress(file);
+    if (!batchIds.equals(progress.getUnterminatedBatchIds())) {
+      progressFiles.writeProgress(
+          file.computeId(),
+          Progress.of(
+                  file.name(),
+                  requireNonNull(progress.order()),
+                  requireNonNull(progress.fingerprint()),
+                  Map.copyOf(batchIds))
+              .withOutcome(progress.loadedSites(), null, getVoidKeys(file.computeId())));
+    }
+  }
+
+  /** Returns the other files from which the receipts of {@code file} may have been copied. */
+  public List<RejectedFile> listRejectedFiles(FileVersion file) throws IOException {
+    Instant arrivalTime = getOrder(file).findLatestOrder().arrivalTime();
+    Map<String, RejectedFile> files = new HashMap<>();
+    progressFiles
+        .listProgress()
+        .forEach((id, other) -> {
+          FileOrder order = other.order();
+          if (order != null
+              && other.refusal() != null
+              && !other.refusal().contains(LOADED_NOTICE)
+              && !order.arrivalTime().isAfter(arrivalTime)) {
+            files.put(
+                id,
+                new RejectedFile(other.resolveName(), order, progressFiles.getRejectedText(id)));
+          }
+        });
+    files.remove(file.computeId());
+    if (!files.isEmpty()) {
+      files.keySet().removeAll(findEarlierVersions(file).keySet());
+    }
+    return List.copyOf(files.values());
+  }
+
+  public RejectedText getRejectedText(FileVersion file) {
+    return progressFiles.getRejectedText(file.computeId());
   }
 
   public ReceiptHistory getReceiptHistory() {

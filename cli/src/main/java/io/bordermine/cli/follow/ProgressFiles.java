@@ -40,6 +40,8 @@ final class ProgressFiles {
    * @param refusal set once a refused file is about to move
    * @param order its position among the files
    * @param voidKeys the receipts that it or a shorter version of it may have voided
+   * @param unterminatedBatchIds by site, the batch of a last line without a line break that it or a
+   *     shorter version of it has sent
    * @param stagingPath the URI of its hidden name, from just before it is renamed to that
    * @param target its name in the done or rejected directory, from just before it moves there
    * @param fingerprint that of the version
@@ -52,13 +54,25 @@ final class ProgressFiles {
       @Nullable FileName exactName,
       @Nullable FileOrder order,
       @Nullable Set<Long> voidKeys,
+      @Nullable Map<String, String> unterminatedBatchIds,
       @Nullable String stagingPath,
       @Nullable FileName target,
       @Nullable FileFingerprint fingerprint,
       @Nullable State state) {
-    static Progress of(FileName name, FileOrder order, FileFingerprint fingerprint) {
+    static Progress of(
+        FileName name, FileOrder order, FileFingerprint fingerprint, Map<String, String> batchIds) {
       return new Progress(
-          name.toString(), Set.of(), null, name, order, Set.of(), null, null, fingerprint, null);
+          name.toString(),
+          Set.of(),
+          null,
+          name,
+          order,
+          Set.of(),
+          batchIds,
+          null,
+          null,
+          fingerprint,
+          null);
     }
 
     /** Returns the progress of a file that is in the followed directory. */
@@ -70,10 +84,15 @@ final class ProgressFiles {
           exactName,
           order,
           Set.copyOf(newVoidKeys),
+          unterminatedBatchIds,
           null,
           null,
           fingerprint,
           null);
+    }
+
+    Map<String, String> getUnterminatedBatchIds() {
+      return unterminatedBatchIds == null ? Map.of() : unterminatedBatchIds;
     }
 
     FileName resolveName() {
@@ -88,6 +107,7 @@ final class ProgressFiles {
           exactName,
           order,
           voidKeys,
+          unterminatedBatchIds,
           path.toUri().toString(),
           target,
           fingerprint,
@@ -102,6 +122,7 @@ final class ProgressFiles {
           exactName,
           order,
           voidKeys,
+          unterminatedBatchIds,
           stagingPath,
           newTarget,
           fingerprint,
@@ -127,6 +148,7 @@ final class ProgressFiles {
           exactName,
           order,
           voidKeys,
+          unterminatedBatchIds,
           stagingPath,
           target,
           fingerprint,
@@ -164,6 +186,10 @@ final class ProgressFiles {
     return progressById.get(id);
   }
 
+  RejectedText getRejectedText(String id) {
+    return new RejectedText(directory.resolve(id + ".words"));
+  }
+
   boolean isOlderThan(String id, Duration age) {
     return writeTimes.getOrDefault(id, Instant.MIN).isBefore(Instant.now().minus(age));
   }
@@ -176,6 +202,7 @@ final class ProgressFiles {
   }
 
   void deleteProgress(String id) throws IOException {
+    Files.deleteIfExists(getRejectedText(id).path());
     Files.deleteIfExists(directory.resolve(id + SUFFIX));
     progressById.remove(id);
     writeTimes.remove(id);

@@ -1,8 +1,8 @@
 package io.bordermine.cli.follow;
 
 import io.bordermine.runtime.system.FileDisk;
-import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -104,19 +104,15 @@ public final class ReceiptHistory {
    * Records that some sites have loaded their parts of a file. {@code mayBeNew} is true if the
    * receipts may have the times of the current version instead of the inherited ones.
    */
-  public <T> void addKeys(
-      FileName name,
-      FileOrder order,
-      boolean mayBeNew,
-      Map<String, T> partsBySite,
-      Function<T, LongCollection> keyReader)
+  public void addKeys(
+      FileName name, FileOrder order, boolean mayBeNew, Map<String, Supplier<LongSet>> keysBySite)
       throws IOException {
     Path partial = directory.resolve("keys.tmp");
     try (var output =
         new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(partial)))) {
-      output.writeInt(partsBySite.size());
-      for (Map.Entry<String, T> part : partsBySite.entrySet()) {
-        LongCollection keys = keyReader.apply(part.getValue());
+      output.writeInt(keysBySite.size());
+      for (Map.Entry<String, Supplier<LongSet>> part : keysBySite.entrySet()) {
+        LongSet keys = part.getValue().get();
         output.writeUTF(part.getKey());
         output.writeInt(keys.size());
         for (LongIterator iterator = keys.iterator(); iterator.hasNext(); ) {

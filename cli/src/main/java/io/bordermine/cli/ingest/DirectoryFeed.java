@@ -6,6 +6,8 @@ import io.bordermine.cli.client.ConnectionOptions;
 import io.bordermine.cli.follow.FileOrder;
 import io.bordermine.cli.follow.FileVersion;
 import io.bordermine.cli.follow.FollowedDirectory;
+import io.bordermine.cli.follow.RejectedFile;
+import io.bordermine.cli.follow.RejectedText;
 import io.bordermine.cli.follow.SiteOutages;
 import io.bordermine.cli.options.OptionNames;
 import io.bordermine.cli.sites.SiteRequests;
@@ -31,6 +33,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -194,6 +197,12 @@ final class DirectoryFeed implements Closeable {
         return;
       }
       if (entry.isCurrent()) {
+        // A truncated last line may have named a site that the grown file lacks.
+        for (String site : directory.getUnterminatedBatchIds(entry).keySet()) {
+          if (sites.contains(site)) {
+            loads.putIfAbsent(site, ReceiptLoad.createEmptyLoad(site, spool.finishInput()));
+          }
+        }
         loads.keySet().removeAll(loadedSites);
         sendLoads(
             entry,
@@ -226,7 +235,12 @@ final class DirectoryFeed implements Closeable {
     } else if (!isRefusal(failure)) {
       postponeFile(entry, failure);
     } else if (entry.isCurrent()) {
-      rejectFile(entry, loadedSites, failure);
+      rejectFile(
+          entry,
+          loadedSites,
+          failure,
+          RejectedText.createFileSource(
+              entry.path(), options.input.toSettings(options.itemFormatting)));
       // A parser may quote a line, and no log may hold a basket.
       printOutcome(
           entry,
@@ -245,24 +259,39 @@ final class DirectoryFeed implements Closeable {
       Set<String> blockedSites)
       throws IOException {
     Set<String> awaited = new TreeSet<>(loads.keySet());
+    List<SiteLoad> allLoads = List.copyOf(loads.values());
     var order =
         ReceiptOrder.of(
             directory.getReceiptHistory(), entry.name(), position, loads, options.replace);
     loads.keySet().removeAll(blockedSites);
     order.markSupersededReceipts();
+    for (RejectedFile rejected :
+        options.replace ? directory.listRejectedFiles(entry) : List.<RejectedFile>of()) {
+      order.markCopiedReceipts(rejected);
+    }
     ReceiptOrder.markReinstatedReceipts(
         loads, directory.addVoidKeys(entry, ReceiptOrder.listVoidKeys(loads)));
     SiteRequests probes = requests.withProbeTimeout();
+    Map<String, String> batchIds = new HashMap<>(directory.getUnterminatedBatchIds(entry));
     SortedMap<String, BordermineException> failures =
         SiteRequests.runAtSites(
             loads.keySet(),
-            // A site that has passed its probe may only be slow.
-            site ->
-                requireNonNull(loads.get(site))
-                    .checkWrites(outages.hasFailed(site) ? requests : probes));
+            site -> {
+              // A site that has passed its probe may only be slow.
+              SiteRequests sender = outages.hasFailed(site) ? requests : probes;
+              expireUnterminatedBatch(site, batchIds.get(site), sender);
+              requireNonNull(loads.get(site)).checkWrites(sender);
+            });
     if (selectRefusals(failures).isEmpty()) {
       List<String> checkedSites =
           loads.keySet().stream().filter(site -> !failures.containsKey(site)).toList();
+      for (String site : checkedSites) {
+        batchIds.compute(
+            site,
+            (_, _) ->
+                loads.get(site) instanceof ReceiptLoad load ? load.getUnterminatedBatchId() : null);
+      }
+      directory.writeUnterminatedBatchIds(entry, batchIds);
       failures.putAll(
           SiteRequests.runAtSites(
               checkedSites, site -> requireNonNull(loads.get(site)).sendWrites(requests)));
@@ -292,7 +321,7 @@ final class DirectoryFeed implements Closeable {
     var report = new LoadReport(loads, failures);
     if (!refusals.isEmpty()) {
       BordermineException refusal = explainRefusal(SiteTasks.joinFailures(refusals), order);
-      rejectFile(entry, loadedSites, refusal);
+      rejectFile(entry, loadedSites, refusal, consumer -> readLines(allLoads, consumer));
       printOutcome(entry, Status.REJECTED, report, refusal);
     } else if (awaited.isEmpty()) {
       directory.moveFile(entry, loadedSites, null);
@@ -310,6 +339,22 @@ final class DirectoryFeed implements Closeable {
               ? new BordermineException(
                   ErrorCode.UNAVAILABLE, "site " + awaited.iterator().next() + " takes no writes")
               : SiteTasks.joinFailures(failures));
+    }
+  }
+
+  /** Takes back what a last line without a line break has added, before the file is read anew. */
+  private static void expireUnterminatedBatch(
+      String site, @Nullable String batchId, SiteRequests requests) {
+    if (batchId == null) {
+      return;
+    }
+    try {
+      requests.sendRequest(sender -> sender.expireBatch(site, batchId));
+    } catch (BordermineException e) {
+      // The batch was never stored, or another one has its receipt too.
+      if (e.getCode() != ErrorCode.NOT_FOUND && e.getCode() != ErrorCode.BATCH_CONFLICT) {
+        throw e;
+      }
     }
   }
 
@@ -336,8 +381,23 @@ final class DirectoryFeed implements Closeable {
         && !PENDING_REINSERTION.matcher(String.valueOf(failure.getMessage())).find();
   }
 
-  private void rejectFile(FileVersion entry, Set<String> loadedSites, BordermineException refusal)
+  private static void readLines(List<SiteLoad> loads, Consumer<String> consumer) {
+    for (SiteLoad load : loads) {
+      load.partitions.stream()
+          .flatMap(partition -> load.spool.splitBatches(partition).stream())
+          .forEach(batch -> load.spool.decodeLines(batch.baskets()).forEach(consumer));
+    }
+  }
+
+  private void rejectFile(
+      FileVersion entry,
+      Set<String> loadedSites,
+      BordermineException refusal,
+      RejectedText.LineSource lines)
       throws IOException {
+    if (options.replace && !formatFailure(refusal).contains(FollowedDirectory.LOADED_NOTICE)) {
+      directory.getRejectedText(entry).writeLines(lines);
+    }
     directory.moveFile(
         entry,
         loadedSites,

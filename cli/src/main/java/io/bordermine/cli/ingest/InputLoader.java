@@ -5,9 +5,10 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
 import io.bordermine.counting.ScanContext;
+import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.LoadRules;
 import io.bordermine.formats.reader.BasketReader;
-import io.bordermine.formats.reader.TrailingKey;
+import io.bordermine.formats.reader.UnterminatedRow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,18 +57,24 @@ record InputLoader(
     try (ExecutorService parsers = Executors.newCachedThreadPool()) {
       var collector = new InputCollector(options, keepsIds(), siteSelector, spool);
       var context = new ScanContext(parsers, parserThreads, () -> false);
+      UnterminatedRow lastRow = null;
       for (BasketReader reader :
           options.input.createReaders(files, options.itemFormatting, context)) {
         try (var _ = new ProgressLine(() -> formatProgress(reader))) {
           collector.readTable(reader, rules);
         }
-        checkLastLine(reader.getTrailingKey());
+        lastRow = mayEndInsideLine ? reader.getUnterminatedRow() : null;
         (blockedSites == null ? reader.getReport() : reader.getLogReport())
             .forEach(System.err::println);
       }
       dayRules.setHasFileDates(collector.hasFileDates());
-      return new LoadPlanner(options, source, sites, spool.finishInput(), dayRules)
-          .planLoads(collector, options.input.hasSeparateTables());
+      SortedMap<String, SiteLoad> loads =
+          new LoadPlanner(options, source, sites, spool.finishInput(), dayRules)
+              .planLoads(collector, options.input.hasSeparateTables());
+      if (lastRow != null) {
+        markLastRow(lastRow, loads.get(siteSelector.selectSite(lastRow.site())));
+      }
+      return loads;
     } catch (BordermineException e) {
       List<String> assumedSites = dayRules.listAssumedSites();
       if (blockedSites == null || assumedSites.isEmpty()) {
@@ -81,20 +88,21 @@ record InputLoader(
     }
   }
 
-  /** No later version of the file could restore the receipt that a truncated key has replaced. */
-  private void checkLastLine(@Nullable TrailingKey key) {
-    if (!mayEndInsideLine || key == null) {
-      return;
-    }
-    String cell = key.site();
-    if (cell == null
-        || (options.site == null
-            && sites.stream().anyMatch(site -> site.startsWith(cell) && !site.equals(cell)))) {
-      throw Validation.createError(
-          ("the file ends in the column '%s' without a line break, so its producer may have paused inside that"
-                  + " value, which would then name another receipt. The file is loaded if it grows. If it is"
-                  + " complete, append a line break; if all such files are, pass --complete-last-line")
-              .formatted(key.columnName()));
+  private void markLastRow(UnterminatedRow row, @Nullable SiteLoad load) {
+    String site = row.site();
+    String id = row.basketId();
+    boolean mayBeOtherSite =
+        options.site == null
+            && site != null
+            && sites.stream().anyMatch(other -> other.startsWith(site) && !other.equals(site));
+    boolean isKeyUncertain =
+        row.keyRole() == ColumnRole.SITE ? mayBeOtherSite : row.keyRole() != null;
+    if (load instanceof ReceiptLoad receipts && id != null) {
+      receipts.markUnterminated(
+          row.date() == null ? options.dates.getDate() : row.date(), id, isKeyUncertain);
+    } else if (isKeyUncertain && load != null) {
+      // Baskets without ids are one batch, from which no row can be taken back.
+      throw Validation.createError(ReceiptOrder.UNTERMINATED_KEY_REASON);
     }
   }
 

@@ -112,7 +112,12 @@ final class InputSpool implements Closeable {
     appendId(escapeIds(ids), 0);
     appendBytes(VOID_END);
     voids.set(basketCount);
-    endBasket(0, ReceiptKeys.of(ids, IdFields.UNSTATED).keys()[0]);
+    endBasket(0, hashId(id));
+  }
+
+  /** Returns the {@link SpooledInput#ID_HASH} of a receipt. */
+  static long hashId(String id) {
+    return ReceiptKeys.of(PackedNames.of(new String[] {id}), IdFields.UNSTATED).keys()[0];
   }
 
   /** Returns the input, which is valid until this spool is closed. */

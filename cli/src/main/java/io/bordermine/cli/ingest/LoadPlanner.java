@@ -67,11 +67,7 @@ record LoadPlanner(
       Map<String, SiteLoad> loads, Outcome outcome, Map<InputCollector.Key, Long> counts) {
     counts.forEach((key, count) ->
         loads
-            .computeIfAbsent(
-                key.site(),
-                site ->
-                    new ReceiptLoad(
-                        new SiteInput(site, List.of(), spool, _ -> Load.of(Operation.INSERT))))
+            .computeIfAbsent(key.site(), site -> ReceiptLoad.createEmptyLoad(site, spool))
             .counts
             .addCount(key.date(), outcome, count));
   }

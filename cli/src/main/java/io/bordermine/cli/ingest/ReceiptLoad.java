@@ -13,12 +13,15 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Inserts or upserts receipts. Each has its own key, so the batches are independent. */
 final class ReceiptLoad extends SiteLoad {
@@ -48,11 +51,23 @@ final class ReceiptLoad extends SiteLoad {
   /** The outcomes of the batches of those baskets. */
   private final LoadCounts reinstatementCounts = new LoadCounts();
 
+  /** The baskets that may be older than their file, or belong to other receipts. */
+  final BitSet unconfirmed = new BitSet();
+
+  /** The basket of a last line without a line break, or -1. It is a batch of its own. */
+  private int unterminatedBasket = -1;
+
+  private boolean hasUncertainLastKey;
+  private @Nullable String unterminatedBatchId;
   private boolean refusesReplacements;
   private boolean hasTruncatedKey;
 
   ReceiptLoad(SiteInput input) {
     super(input);
+  }
+
+  static ReceiptLoad createEmptyLoad(String site, SpooledInput spool) {
+    return new ReceiptLoad(new SiteInput(site, List.of(), spool, _ -> Load.of(Operation.INSERT)));
   }
 
   /** Inserts the basket only if the site lacks its receipt. A void applies in any order. */
@@ -62,6 +77,46 @@ final class ReceiptLoad extends SiteLoad {
       uncertain.set(basket, isOrderUncertain && (uncertain.get(basket) || !superseded.get(basket)));
       superseded.set(basket);
     }
+  }
+
+  /**
+   * Marks the receipt of a last line without a line break. An expiry undoes its insertion, but no
+   * replacement or void, so those need a key that cannot be truncated.
+   */
+  void markUnterminated(@Nullable LocalDate date, String id, boolean isKeyUncertain) {
+    long idHash = InputSpool.hashId(id);
+    unterminatedBasket =
+        partitions.stream()
+            .filter(partition -> Objects.equals(partition.date(), date))
+            .flatMapToInt(partition -> partition.baskets().intStream())
+            .filter(basket -> spool.getCell(SpooledInput.ID_HASH, basket) == idHash)
+            .findFirst()
+            .orElse(-1);
+    hasUncertainLastKey = isKeyUncertain && unterminatedBasket >= 0;
+    if (hasUncertainLastKey) {
+      unconfirmed.set(unterminatedBasket);
+      markSuperseded(unterminatedBasket, true);
+    }
+  }
+
+  /** Returns the id of that receipt's batch, if {@link #checkWrites} has planned one. */
+  @Nullable String getUnterminatedBatchId() {
+    return unterminatedBatchId;
+  }
+
+  /** Returns whether a replacement or void was skipped because its key may be truncated. */
+  boolean hasSkippedLastLine() {
+    return hasUncertainLastKey
+        && (spool.voids().get(unterminatedBasket)
+            || (uncertain.get(unterminatedBasket)
+                && supersededReplies.stream()
+                    .anyMatch(skipped -> skipped.getKey().baskets().contains(unterminatedBasket))));
+  }
+
+  boolean hasUncertainCopy() {
+    return unconfirmed.stream()
+        .anyMatch(basket ->
+            uncertain.get(basket) && !(hasUncertainLastKey && basket == unterminatedBasket));
   }
 
   boolean isUncertain(int basket) {
@@ -119,7 +174,7 @@ final class ReceiptLoad extends SiteLoad {
         requests.sendRequest(client -> client.getLoader(site).checkLoad(load, inputs));
     List<Batch> compared = new ArrayList<>();
     for (int index = 0; index < partitions.size(); index++) {
-      List<Batch> planned = planBatches(load, partitions.get(index), requests);
+      List<Batch> planned = planPartition(load, partitions.get(index), requests);
       batches.addAll(planned);
       if (actions.get(index) == LoadAction.COMPARE) {
         compared.addAll(planned);
@@ -180,6 +235,23 @@ final class ReceiptLoad extends SiteLoad {
   /** A newer file may have voided the receipt too. */
   private boolean reinstatesBasket(int basket) {
     return reinstated.get(basket) && !superseded.get(basket);
+  }
+
+  private List<Batch> planPartition(Load load, Partition whole, SiteRequests requests) {
+    if (unterminatedBasket < 0 || !whole.baskets().contains(unterminatedBasket)) {
+      return planBatches(load, whole, requests);
+    }
+    List<Batch> planned =
+        planBatches(load, filterBaskets(whole, basket -> basket != unterminatedBasket), requests);
+    if (!hasUncertainLastKey || !spool.voids().get(unterminatedBasket)) {
+      // No other load is a repeat of a named batch, so each keeps its receipt from the expiry.
+      Partition last = whole.withBaskets(IntList.of(unterminatedBasket));
+      for (Batch batch : planBatches(load.withNamedBatches(), last, requests)) {
+        unterminatedBatchId = batch.id;
+        planned.add(batch);
+      }
+    }
+    return planned;
   }
 
   private List<Batch> planBatches(Load load, Partition whole, SiteRequests requests) {

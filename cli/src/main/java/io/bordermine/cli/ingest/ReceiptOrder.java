@@ -1,9 +1,12 @@
 package io.bordermine.cli.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.cli.follow.FileName;
 import io.bordermine.cli.follow.FileOrder;
 import io.bordermine.cli.follow.FollowedDirectory;
 import io.bordermine.cli.follow.ReceiptHistory;
+import io.bordermine.cli.follow.RejectedFile;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -19,6 +22,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +39,14 @@ record ReceiptOrder(
 
   /** Before a site's name in the history, marks keys that were read but not loaded there. */
   private static final String UNLOADED_PREFIX = "?";
+
+  /** Before a site's name in the history, marks the keys of {@link ReceiptLoad#unconfirmed}. */
+  private static final String UNCONFIRMED_PREFIX = "~";
+
+  static final String UNTERMINATED_KEY_REASON =
+      "the last line ends in an id, site or date without a line break. Its producer may have paused inside that"
+          + " value, so it could change another receipt. The file is loaded if it grows. If it is complete, append a line"
+          + " break; if all such files are, pass --complete-last-line";
 
   /** Takes those of {@code loads} that can replace receipts. */
   static ReceiptOrder of(
@@ -82,7 +95,8 @@ record ReceiptOrder(
                 load.markTruncatedKey();
               }
             });
-        consumers.put(
+        addConsumer(
+            consumers,
             site,
             (key, isOrderUncertain) -> {
               if (baskets.containsKey(key)) {
@@ -96,6 +110,40 @@ record ReceiptOrder(
         history.readOwnKeys(name, order, ownConsumers);
       }
       history.readNewerKeys(name, order, consumers);
+    }
+  }
+
+  private static void addConsumer(
+      Map<String, ReceiptHistory.KeyConsumer> consumers,
+      String site,
+      ReceiptHistory.KeyConsumer consumer) {
+    consumers.put(site, consumer);
+    consumers.put(UNCONFIRMED_PREFIX + site, (key, _) -> consumer.acceptKey(key, true));
+  }
+
+  /** A receipt that {@code rejected} has too may be as old as that file. */
+  void markCopiedReceipts(RejectedFile rejected) throws IOException {
+    Map<String, ReceiptHistory.KeyConsumer> consumers = new HashMap<>();
+    RejectedCopies.findBaskets(rejected, loads.values())
+        .forEach((site, copies) -> {
+          ReceiptLoad load = requireNonNull(loads.get(site));
+          load.unconfirmed.or(copies);
+          if (!history.isCompleteAfter(rejected.order().getTime())) {
+            copies.stream().forEach(basket -> load.markSuperseded(basket, true));
+            return;
+          }
+          Long2IntMap baskets = indexBaskets(load);
+          addConsumer(
+              consumers,
+              site,
+              (key, _) -> {
+                if (baskets.containsKey(key) && copies.get(baskets.get(key))) {
+                  load.markSuperseded(baskets.get(key), true);
+                }
+              });
+        });
+    if (!consumers.isEmpty()) {
+      history.readNewerKeys(rejected.name(), rejected.order(), consumers);
     }
   }
 
@@ -113,15 +161,19 @@ record ReceiptOrder(
       reason =
           "an incomplete earlier version of this file ended inside an id, and has added or replaced a receipt"
               + " that this version lacks; to restore it, load all files of its date with ingest --replace-dates";
+    } else if (receipts.hasSkippedLastLine()) {
+      reason = UNTERMINATED_KEY_REASON;
     } else if (receipts.countUncertainReceipts() > 0) {
       reason =
           ("%d receipts stay as another file has them, because the order of the two is uncertain; if this file is"
                   + " the newer one, load it with ingest --replace%s")
               .formatted(
                   receipts.countUncertainReceipts(),
-                  order.origin() == FileOrder.Origin.OWN
-                      ? "; if modification times always give the order, pass --synchronized-clocks"
-                      : "");
+                  receipts.hasUncertainCopy()
+                      ? "; it may be a copy of an earlier, rejected file"
+                      : order.origin() == FileOrder.Origin.OWN
+                          ? "; if modification times always give the order, pass --synchronized-clocks"
+                          : "");
     } else if (hasGrown() && receipts.countVoidedReceipts() > 0) {
       reason =
           ("%d receipts are skipped as corrected or voided, possibly by an incomplete earlier version of this file;"
@@ -171,30 +223,36 @@ record ReceiptOrder(
   /** Call it before the file's progress names {@code sites}. */
   void recordLoads(Collection<String> sites) throws IOException {
     boolean isFirstAttempt = !hasGrown() && !history.hasOwnKeys(name, order);
-    Map<String, ReceiptLoad> recorded = new HashMap<>();
+    Map<String, Supplier<LongSet>> newKeys = new HashMap<>();
+    Map<String, Supplier<LongSet>> earlierKeys = new HashMap<>();
     loads.forEach((site, load) -> {
-      if (sites.contains(site)) {
-        recorded.put(site, load);
-      } else if (isFirstAttempt) {
-        recorded.put(UNLOADED_PREFIX + site, load);
+      boolean isLoaded = sites.contains(site);
+      if (isLoaded || isFirstAttempt) {
+        String label = isLoaded ? site : UNLOADED_PREFIX + site;
+        // A grown file omits its uncertain receipts, so that its next version reports them too.
+        IntPredicate isRecorded =
+            basket -> !load.unconfirmed.get(basket) && (!hasGrown() || !load.isUncertain(basket));
+        IntPredicate isEarlier = load.earlierBaskets::get;
+        newKeys.put(label, () -> listKeys(load, isRecorded.and(isEarlier.negate())));
+        earlierKeys.put(label, () -> listKeys(load, isRecorded.and(isEarlier)));
+      }
+      if (isLoaded && !load.unconfirmed.isEmpty()) {
+        newKeys.put(UNCONFIRMED_PREFIX + site, () -> listKeys(load, load.unconfirmed::get));
       }
     });
-    if (recorded.isEmpty()) {
+    if (newKeys.isEmpty()) {
       return;
     }
-    history.addKeys(name, order, true, recorded, load -> listRecordedKeys(load, false));
+    history.addKeys(name, order, true, newKeys);
     if (hasGrown()) {
-      history.addKeys(name, order, false, recorded, load -> listRecordedKeys(load, true));
+      history.addKeys(name, order, false, earlierKeys);
     }
   }
 
-  /** A grown file omits its uncertain receipts, so that its next version reports them too. */
-  private LongSet listRecordedKeys(ReceiptLoad load, boolean isEarlier) {
+  private static LongSet listKeys(ReceiptLoad load, IntPredicate selector) {
     LongSet keys = new LongOpenHashSet();
     for (Long2IntMap.Entry entry : indexBaskets(load).long2IntEntrySet()) {
-      int basket = entry.getIntValue();
-      if (load.earlierBaskets.get(basket) == isEarlier
-          && (!hasGrown() || !load.isUncertain(basket))) {
+      if (selector.test(entry.getIntValue())) {
         keys.add(entry.getLongKey());
       }
     }

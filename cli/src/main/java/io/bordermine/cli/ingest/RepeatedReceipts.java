@@ -41,7 +41,7 @@ final class RepeatedReceipts {
 
   /** No message may hold the items. A spread input keeps no ids. */
   private static String formatId(SpooledInput input, int basket) {
-    String line = input.decodeLine(basket);
+    String line = input.decodeLines(IntList.of(basket)).getFirst();
     return line.startsWith("{\"id\"") ? ": id " + JsonMapper.shared().readTree(line).get("id") : "";
   }
 }

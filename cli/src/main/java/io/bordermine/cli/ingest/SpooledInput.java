@@ -103,8 +103,9 @@ record SpooledInput(
         : RequestBody.ofText(body);
   }
 
-  String decodeLine(int basket) {
-    return new String(encodeBody(IntList.of(basket)).content(), UTF_8).strip();
+  /** Requires that all {@code baskets} have one encoding. */
+  List<String> decodeLines(IntList baskets) {
+    return new String(encodeBody(baskets).content(), UTF_8).lines().toList();
   }
 
   private boolean isJson(int basket) {

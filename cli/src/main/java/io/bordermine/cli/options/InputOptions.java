@@ -261,7 +261,7 @@ public final class InputOptions {
             encoding, null, null, nullValues, exponentsAllowed, ItemFormatting.REMOVE));
   }
 
-  private InputSettings toSettings(@Nullable ItemFormatting itemFormatting) {
+  public InputSettings toSettings(@Nullable ItemFormatting itemFormatting) {
     Validation.checkArgument(
         !oneHot || !quantityMatrix, "pass only one of --one-hot and --quantity-matrix");
     Validation.checkArgument(

@@ -3,8 +3,8 @@ package io.bordermine.cli.ingest;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import java.io.IOException;
 import java.io.Writer;
@@ -13,12 +13,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Followed files that grow, have unusual names, or meet a failure that is not theirs. */
@@ -253,41 +257,176 @@ class FeedFilesTest extends FeedFixture {
   }
 
   /** The rows end where the producer pauses. */
+  static Stream<Arguments> listPauses() {
+    String time = " --time-column=time --day-start=04:00 --time-zone=UTC";
+    return Stream.of(
+        arguments("site,date,item,receipt~a,2024-03-01,rye,7~a,2024-03-01,jam,1", "2", ""),
+        arguments("site,date,item,receipt~a,2024-03-01,rye,11~a,2024-03-01,jam,13", "00", ""),
+        arguments("site,item,receipt,date~a,rye,7,2024-03-01~a,jam,1,2024-03-1", "2", ""),
+        arguments("site,item,receipt,date~a,rye,7,3/13/2024~a,jam,1,3/13/20", "24", ""),
+        arguments(
+            "site,item,receipt,time~a,rye,7,2024-03-01 1:00 PM~a,jam,1,2024-03-01 2:00",
+            " PM",
+            time),
+        arguments("site,item,receipt,time~a,jam,1,2024-03-01 2:00", " PM", time),
+        arguments("site,item,receipt,time~a,jam,1,2024-03-01 05:00", "+03:00", time));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPauses")
+  void growthTakesBackWhatATruncatedKeyHasAdded(String rows, String rest, String options)
+      throws IOException {
+    assertGrowthTakesBackLastLine(rows, rest, options);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPauses")
+  void growthTakesBackWhatATruncatedUpsertHasAdded(String rows, String rest, String options)
+      throws IOException {
+    assertGrowthTakesBackLastLine(rows, rest, options + " --replace");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
-          site,date,item,receipt~a,2024-03-01,rye,7~a,2024-03-01,jam,1 | 2  | --replace
-          site,date,item,receipt~a,2024-03-01,rye,7~a,2024-03-01,jam,9 | 2  | --parallelism=1
-          site,item,receipt,date~a,rye,7,2024-03-01~a,jam,1,2024-03-1  | 2  | --replace
-          site,item,receipt,date~a,rye,7,3/13/2024~a,jam,1,3/13/20     | 24 | --replace
-          site,item,receipt,time~a,rye,7,2024-03-01 1:00 PM~a,jam,1,2024-03-01 2:00 | ' PM' | --replace --time-column=time --day-start=04:00 --time-zone=UTC
+          site,date,receipt,item~a,2024-03-01,1,ja | m | ''
+          site,date,receipt,item,status~a,2024-03-01,7,rye,OK~a,2024-03-01,1,jam,VO | ID | ' --where=status!=VOID'
           """)
+  void growthTakesBackAnyOtherTruncatedCell(String rows, String rest, String options)
+      throws IOException {
+    assertGrowthTakesBackLastLine(rows, rest, options);
+  }
+
+  private void assertGrowthTakesBackLastLine(String rows, String rest, String options)
+      throws IOException {
+    String text = rows.replace('~', '\n');
+    try (DirectoryFeed feed = openFeed(options)) {
+      addFile("paused.csv", text);
+      assertContains("paused.csv: done", loadFiles(feed));
+    }
+    Files.writeString(directory.resolve("in/done/paused.csv"), rest + "\n", APPEND);
+    try (DirectoryFeed feed = openFeed(options)) {
+      runPass(feed, 0);
+      assertContains("paused.csv: done", loadFiles(feed));
+    }
+    assertHasOnlyFile(text + rest, options);
+  }
+
+  /** Equal keys and tags show in a dry run that changes nothing. */
+  private void assertHasOnlyFile(String text, String options) throws IOException {
+    writeFile("complete.csv", text + "\n");
+    int basketCount = sites.readBaskets().size();
+    assertOutput(
+        " 0 baskets inserted, %d already present".formatted(basketCount),
+        "ingest complete.csv --dry-run --replace" + options.replace(" --replace", ""));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPauses")
   void pauseInsideAKeyChangesNoOtherReceipt(String rows, String rest, String options)
       throws IOException {
-    try (DirectoryFeed feed = openFeed(" " + options)) {
-      addFile("paused.csv", rows.replace('~', '\n'));
+    String text = rows.replace('~', '\n');
+    try (DirectoryFeed feed = openFeed(" --replace" + options)) {
+      addFile("first.csv", text.replace("jam", "tea") + "\n");
+      addFile("paused.csv", text);
       assertContains("paused.csv: rejected", loadFiles(feed));
       assertContains(
           "--complete-last-line",
           Files.readString(directory.resolve("rejected/paused.csv.error.txt")));
-      assertEquals(List.of(), sites.readBaskets());
+      List<String> baskets = new ArrayList<>(sites.readBaskets());
+      assertEquals(rows.contains("rye") ? List.of("rye", "tea") : List.of("tea"), baskets);
       Files.writeString(directory.resolve("rejected/paused.csv"), rest + "\n", APPEND);
       runPass(feed, 30);
-      assertContains("paused.csv: done, 2 baskets inserted", loadFiles(feed));
+      assertContains("paused.csv: done, 1 baskets inserted", loadFiles(feed));
+      baskets.add("jam");
+      assertBaskets(String.join("\n", baskets));
     }
-    assertBaskets("rye\njam");
   }
 
   @Test
-  void pauseInsideTheNameOfASiteIsRefused() throws IOException {
+  void pauseInsideTheNameOfASiteReplacesNothing() throws IOException {
     writeClusterFile(List.of(sites.getUrl()), "a", "ab");
     try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("first.csv", ROWS);
       addFile("paused.csv", "date,receipt,item,site\n2024-03-01,1,jam,a");
       assertContains("paused.csv: rejected", loadFiles(feed));
     }
+    assertBaskets("tea");
+  }
+
+  @Test
+  void growthTakesBackAReceiptFromASiteThatTheFileNoLongerHas() throws IOException {
+    writeClusterFile(List.of(sites.getUrl()), "a", "ab");
+    try (DirectoryFeed feed = openFeed("")) {
+      addFile("paused.csv", "date,receipt,item,site\n2024-03-01,1,jam,a");
+      loadFiles(feed);
+      assertBaskets("jam");
+      Files.writeString(directory.resolve("in/done/paused.csv"), "b\n", APPEND);
+      runPass(feed, 30);
+      // No node has the site ab.
+      assertContains("paused.csv: waiting", loadFiles(feed));
+    }
     assertEquals(List.of(), sites.readBaskets());
+  }
+
+  @Test
+  void truncatedIdVoidsNothing() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("paused.csv", "site,date,item,quantity,receipt\na,2024-03-01,jam,0,1");
+      assertContains("paused.csv: rejected", loadFiles(feed));
+      addFile("sales.csv", ROWS);
+      loadFiles(feed);
+    }
+    assertBaskets("tea");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jam", "tea"})
+  void growthLeavesTheRealReceiptOfATruncatedId(String item) throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("paused.csv", "site,date,item,receipt\na,2024-03-01,jam,1");
+      addFile("real.csv", HEADER + "a,2024-03-01,1," + item + "\n");
+      loadFiles(feed);
+      Files.writeString(directory.resolve("in/done/paused.csv"), "2\n", APPEND);
+      runPass(feed, 30);
+      assertContains("paused.csv: done", loadFiles(feed));
+    }
+    assertBaskets("jam\n" + item);
+  }
+
+  @Test
+  void truncatedIdHidesNoReceiptOfAnOlderFile() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace --synchronized-clocks")) {
+      addFile("paused.csv", "site,date,item,receipt\na,2024-03-01,jam,1", 20);
+      loadFiles(feed);
+      addFile("older.csv", ROWS, 10);
+      assertContains("1 receipts stay as", loadFiles(feed));
+    }
+  }
+
+  @Test
+  void repeatedTransferTakesBackTheLastLineOfTheInterruptedOne() throws IOException {
+    String text = "site,date,item,receipt\na,2024-03-01,jam,1";
+    try (DirectoryFeed feed = openFeed("")) {
+      addFile("sales.csv", text);
+      loadFiles(feed);
+      addFile("sales.csv", text + "2\n");
+      loadFiles(feed);
+    }
+    assertHasOnlyFile(text + "2", "");
+  }
+
+  @Test
+  void fileWithoutIdsThatEndsInsideADateIsRefused() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --source=till --item-separator=;")) {
+      addFile("paused.csv", "site,items,date\na,jam;tea,2024-03-1");
+      assertContains("paused.csv: rejected", loadFiles(feed));
+    }
+    assertContains(
+        "--complete-last-line",
+        Files.readString(directory.resolve("rejected/paused.csv.error.txt")));
   }
 
   @ParameterizedTest
@@ -303,6 +442,7 @@ class FeedFilesTest extends FeedFixture {
           site,receipt,item,date~a,1,jam,3/13/24          | --date-order=mdy
           site,receipt,item,date~a,1,jam,3/13/2024        | --replace
           site,receipt,item,time~a,1,jam,2024-03-01 10:00:00.5~a,1,jam,2024-03-01 10:00:01 | --time-column=time
+          site,date,item,receipt~a,2024-03-01,jam,1~a,2024-03-01,jam,1 | --replace
           site,date,item,receipt~a,2024-03-01,jam,"1"     | --replace
           site,date,item,receipt~a,2024-03-01,jam,1~Total | --footer-rows=1
           site,date,item,receipt~a,2024-03-01,jam,1       | --complete-last-line
@@ -314,6 +454,12 @@ class FeedFilesTest extends FeedFixture {
       assertContains("sales.csv: done", runPass(feed, 0) + runPass(feed, 30));
     }
     assertBaskets("jam");
+    try (DirectoryFeed feed =
+        openFeed(" --replace " + options.replace("--replace", "--parallelism=1"))) {
+      addFile("correction.csv", rows.replace('~', '\n').replace("jam", "tea"));
+      assertContains("correction.csv: done", runPass(feed, 0) + runPass(feed, 30));
+    }
+    assertBaskets("tea");
   }
 
   @ParameterizedTest
@@ -321,19 +467,19 @@ class FeedFilesTest extends FeedFixture {
       delimiter = '|',
       textBlock =
           """
-          site,date,item,receipt~a,2024-03-01,%s,  | 4711 4711      | done
-          site,date,item,receipt~a,2024-03-01,%s,  | 9 10 11 12     | done
-          site,date,item,receipt~a,2024-03-01,%s,  | f3a9 07bc 5d10 a2e4 | done
-          site,date,item,receipt~a,2024-03-01,%s,  | 98 99 10       | rejected
-          site,date,item,receipt~a,2024-03-01,%s,  | 20 21 299 30   | rejected
-          date,receipt,item,site~2024-03-01,%s,jam, | a a a         | done
-          date,receipt,item,site~2024-03-01,%s,jam, | ab a a a      | rejected
-          site,receipt,item,date~a,%s,jam,          | 2024/3/1 2024/3/1 2024/3/1 | done
-          site,receipt,item,date~a,%s,jam,          | 2024-03-01T10:14:59 2024-03-01T10:15 | done
+          site,date,item,receipt~a,2024-03-01,%s,  | 4711 4711
+          site,date,item,receipt~a,2024-03-01,%s,  | 9 10 11 12
+          site,date,item,receipt~a,2024-03-01,%s,  | f3a9 07bc 5d10 a2e4
+          site,date,item,receipt~a,2024-03-01,%s,  | 98 99 10
+          site,date,item,receipt~a,2024-03-01,%s,  | 20 21 299 30
+          date,receipt,item,site~2024-03-01,%s,jam, | a a a
+          date,receipt,item,site~2024-03-01,%s,jam, | b a a a
+          site,receipt,item,date~a,%s,jam,          | 2024/3/1 2024/3/1 2024/3/1
+          site,receipt,item,date~a,%s,jam,          | 2024-03-01T10:14:59 2024-03-01T10:15
           """)
-  void earlierRowsShowThatTheLastKeyIsComplete(String template, String lastCells, String status)
+  void newReceiptNeedsNoFinalLineBreakAfterAnyKey(String template, String lastCells)
       throws IOException {
-    writeClusterFile(List.of(sites.getUrl()), "a", "ab");
+    writeClusterFile(List.of(sites.getUrl()), "a", "ab", "b");
     int headerEnd = template.indexOf('~');
     var text = new StringBuilder(template.substring(0, headerEnd));
     for (String cell : lastCells.split(" ", -1)) {
@@ -341,27 +487,9 @@ class FeedFilesTest extends FeedFixture {
     }
     try (DirectoryFeed feed = openFeed(" --replace")) {
       addFile("sales.csv", text.toString());
-      assertContains("sales.csv: " + status, loadFiles(feed));
+      assertContains("sales.csv: done", loadFiles(feed));
     }
-    if (status.equals("rejected")) {
-      assertContains(
-          "--complete-last-line",
-          Files.readString(directory.resolve("rejected/sales.csv.error.txt")));
-    }
-  }
-
-  @Test
-  void pauseInsideTheFirstLongerIdIsRefused() throws IOException {
-    String rows = "a,2024-03-01,rye,11\na,2024-03-01,rye,12\na,2024-03-01,jam,13";
-    try (DirectoryFeed feed = openFeed(" --replace")) {
-      addFile("paused.csv", "site,date,item,receipt\n" + rows);
-      assertContains("paused.csv: done", loadFiles(feed));
-      Files.writeString(directory.resolve("in/done/paused.csv"), "00\n", APPEND);
-      runPass(feed, 30);
-      assertContains("ended inside an id", loadFiles(feed));
-    }
-    assertBaskets("rye\nrye\njam\njam");
-    abort("known bug L772: the start of a longer id adds a receipt, which is only reported");
+    assertHasOnlyFile(text.toString(), "");
   }
 
   @Test

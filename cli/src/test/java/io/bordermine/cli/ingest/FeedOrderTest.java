@@ -1,8 +1,8 @@
 package io.bordermine.cli.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.bordermine.core.ErrorCode;
@@ -10,9 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -217,8 +220,9 @@ class FeedOrderTest extends FeedFixture {
     assertBaskets("jam\ntea");
   }
 
+  /** One clock gives the same times and arrivals to a correction and a late export. */
   @Test
-  void correctionAppliesAfterAnExportWhoseClockIsFurtherAhead() throws IOException {
+  void fileWhoseClockIsLessFarAheadIsReportedUntilItIsLoadedManually() throws IOException {
     long nowSecond = Instant.now().getEpochSecond();
     try (DirectoryFeed feed = openFeed(" --replace")) {
       addFile("export.csv", EXPORT, nowSecond + 86_400);
@@ -226,7 +230,9 @@ class FeedOrderTest extends FeedFixture {
       addFile("correction.csv", CORRECTION, nowSecond + 3600);
       assertContains("1 receipts stay as", loadFiles(feed));
     }
-    abort("known bug O773: the correction is rejected as a late file of the export's clock");
+    assertBaskets("tea\ntea");
+    runCommand("ingest rejected/correction.csv --replace");
+    assertBaskets("jam\ntea");
   }
 
   static Stream<Arguments> listRepairs() {
@@ -236,6 +242,11 @@ class FeedOrderTest extends FeedFixture {
         arguments(unknownSite, "export.csv", true),
         arguments(unknownSite.replace(',', ';').toUpperCase(Locale.ROOT), "export.csv", true),
         arguments(unknownSite, "export (copy).csv", false),
+        arguments(EXPORT.replace("\na,2024-03-01", "\nunknown,1 March"), "repaired.csv", false),
+        arguments(HEADER + "unknown,2024-03-01,R-001,tea\n", "repaired.csv", true),
+        arguments(
+            "{\"id\": 1, \"items\": [\"t\\u0065a\"], \"site\": \"z\"}\n", "repaired.csv", true),
+        arguments("PK\3\4\0\0 a workbook", "repaired.csv", true),
         arguments(badLine, "export.csv", false),
         arguments(badLine, "export.csv", true),
         arguments(badLine, "repaired.csv", true));
@@ -295,8 +306,7 @@ class FeedOrderTest extends FeedFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void correctionWithAnInheritedPositionIsReportedAfterAnOutage(boolean isAppended)
-      throws Exception {
+  void correctionIsNotUndoneByAnExportThatWaitsForAnOutage(boolean isAppended) throws Exception {
     String firstRow = (isAppended ? "a" : "unknown") + ",2024-03-01,3,oat\n";
     String rows = "a,2024-03-01,4,oat\na,2024-03-01,5,oat\n";
     String correctedRow = "a,2024-03-01,1,jam\n";
@@ -320,9 +330,10 @@ class FeedOrderTest extends FeedFixture {
       try (DirectoryFeed feed = openFeed(" --replace")) {
         String log = loadFiles(feed);
         assertContains("export.csv: done", log);
-        assertContains("1 receipts stay as", log);
+        assertContains(isAppended ? "1 receipts stay as" : "second.csv: done", log);
       }
     }
+    assertBaskets(isAppended ? "oat\noat\noat\ntea\ntea" : "oat\noat\njam\ntea");
   }
 
   @Test
@@ -332,9 +343,9 @@ class FeedOrderTest extends FeedFixture {
       addFile("second.csv", EXPORT + "a,2024-03-01,3,oat\n");
       assertContains("second.csv: done", loadFiles(feed));
       addFile("third.csv", EXPORT + "a,2024-03-01,3,jam\n");
-      assertContains("1 receipts stay as", loadFiles(feed));
+      assertContains("third.csv: done", loadFiles(feed));
     }
-    abort("known bug O903: the correction is rejected as another possible repair");
+    assertBaskets("tea\ntea\njam");
   }
 
   @Test
@@ -389,17 +400,77 @@ class FeedOrderTest extends FeedFixture {
   }
 
   @Test
-  void repairOfTwoColumnsUndoesNoCorrection() throws IOException {
+  void compressedRepairWithFurtherRowsUndoesNoCorrection() throws IOException {
     try (DirectoryFeed feed = openFeed(" --replace")) {
       addFile("export.csv", EXPORT.replace("\na,2024-03-01", "\nunknown,1 March"));
       addFile("correction.csv", CORRECTION);
       assertContains("export.csv: rejected", loadFiles(feed));
-      addFile("repaired.csv", EXPORT);
+      try (var output =
+          new GZIPOutputStream(Files.newOutputStream(directory.resolve("in/new.gz")))) {
+        String rows = "a,2024-03-01,3,oat\na,2024-03-01,4,oat\na,2024-03-01,5,oat\n";
+        output.write((EXPORT + rows).getBytes(UTF_8));
+      }
+      assertContains("it may be a copy of an earlier, rejected file", loadFiles(feed));
+    }
+    assertBaskets("jam\ntea\noat\noat\noat");
+  }
+
+  @Test
+  void copyOfAFileThatASiteHasRefusedUndoesNoCorrection() throws IOException {
+    try (var proxy = new InterceptingProxy(sites.getUrl())) {
+      connectTo(proxy.getUrl());
+      try (DirectoryFeed feed = openFeed(" --replace")) {
+        proxy.setFailingRequests(ErrorCode.LIMIT_EXCEEDED, InterceptingProxy::isWrite);
+        addFile("export.csv", EXPORT);
+        assertContains("export.csv: rejected", loadFiles(feed));
+        proxy.setFailingRequests(ErrorCode.LIMIT_EXCEEDED, _ -> false);
+        addFile("first.csv", EXPORT.replace("tea", "rye"));
+        addFile("second.csv", CORRECTION);
+        assertContains("second.csv: done", loadFiles(feed));
+        addFile("copy.csv", EXPORT);
+        assertContains("2 receipts stay as", loadFiles(feed));
+      }
+    }
+    assertBaskets("jam\nrye");
+  }
+
+  @Test
+  void repairUndoesNoCorrectionWhoseKeysAreDeleted() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", EXPORT + "unknown,2024-03-01,3,oat\n");
+      addFile("correction.csv", CORRECTION);
       loadFiles(feed);
     }
-    assertBaskets("tea\ntea");
-    abort(
-        "known bug L776: a copy that shares no line, and lacks two columns, counts as a new file");
+    advanceStateAge(8);
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      runPass(feed, 0);
+      addFile("repaired.csv", EXPORT);
+      assertContains("1 receipts stay as", loadFiles(feed));
+    }
+    assertBaskets("jam\ntea");
+  }
+
+  @Test
+  void repairHidesNoLateCorrection() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace --synchronized-clocks")) {
+      addFile("export.csv", EXPORT + "unknown,2024-03-01,3,oat\n", 10);
+      addFile("repaired.csv", EXPORT, 30);
+      assertContains("repaired.csv: done", loadFiles(feed));
+      addFile("correction.csv", CORRECTION, 20);
+      assertContains("1 receipts stay as", loadFiles(feed));
+    }
+  }
+
+  @Test
+  void unreadableFileStopsNoCorrectionOfALaterDate() throws IOException {
+    String date = LocalDate.now(ZoneOffset.UTC).plusDays(2).toString();
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("book.xlsx", "PK\3\4\0\0");
+      addFile("export.csv", EXPORT.replace("2024-03-01", date));
+      addFile("correction.csv", CORRECTION.replace("2024-03-01", date));
+      assertContains("correction.csv: done", loadFiles(feed));
+    }
+    assertBaskets("jam\ntea");
   }
 
   @Test

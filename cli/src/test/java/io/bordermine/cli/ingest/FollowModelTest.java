@@ -1,6 +1,8 @@
 package io.bordermine.cli.ingest;
 
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -24,16 +26,19 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Files arrive out of order and grow, while sites fail and the command is killed. Once the faults
- * end, each receipt must be that of the newest file that has it, and only the files whose order is
- * uncertain are rejected. Producers pause inside a quantity or an id, have wrong clocks, reuse the
- * names of rejected files, and share the done directory.
+ * Files arrive out of order and grow, while sites fail and the command is killed. Each attempt must
+ * have the status and the effect that {@link FeedOracle} computes. Once the faults end, each
+ * receipt must be that of the newest file that has it, unless that file is rejected. Producers
+ * pause inside a quantity or an id, have wrong clocks, reuse the names of rejected files, and share
+ * the done directory.
  */
 class FollowModelTest extends FeedFixture {
   private static final List<String> SITES = List.of("a", "b", "c");
@@ -41,6 +46,7 @@ class FollowModelTest extends FeedFixture {
   private static final int STEP_COUNT = 25;
   private static final String QUANTITY_END = ".75\n";
   private static final String ID_LAST_HEADER = "site,date,item,quantity,receipt\n";
+  private static final Pattern FILE_MARKER = Pattern.compile("(?:_from_|paused)(\\d+)");
   private static final int NO_KILL = Integer.MAX_VALUE;
 
   /** By modification time. */
@@ -53,6 +59,18 @@ class FollowModelTest extends FeedFixture {
   private final AtomicInteger writesBeforeKill = new AtomicInteger(NO_KILL);
   private final List<String> history = new ArrayList<>();
 
+  private final FeedOracle oracle = new FeedOracle();
+
+  /** By file, the sites to which the current pass has sent its receipts. */
+  private final Map<Integer, Set<String>> reachedSites = new ConcurrentHashMap<>();
+
+  private final Set<String> interruptedSites = ConcurrentHashMap.newKeySet();
+
+  /** By path and size, the order in which the running command has first listed the files. */
+  private final Map<String, Integer> arrivalIndexes = new HashMap<>();
+
+  private volatile int lastSentFile;
+  private int arrivalCount;
   private long clockOffsetSeconds;
 
   private static final class Delivery {
@@ -60,22 +78,8 @@ class FollowModelTest extends FeedFixture {
     final boolean endsWithId;
     final List<String> keys = new ArrayList<>();
 
-    /** The keys that no version of the file had when it got its position. */
-    final Set<String> gainedKeys = new HashSet<>();
-
-    /** The times of the newer files that may have arrived before it. */
-    final Set<Integer> overtakingTimes = new HashSet<>();
-
-    /** Those of them that certainly had their position by then. */
-    final Set<Integer> attemptedTimes = new HashSet<>();
-
     /** What the paused producer has yet to write. */
     String pendingText = "";
-
-    boolean hasGrown;
-
-    /** The time of the newest file at its last growth. */
-    int growthTime;
 
     Delivery(int time, boolean endsWithId) {
       this.time = time;
@@ -107,6 +111,7 @@ class FollowModelTest extends FeedFixture {
     try (var proxy = new InterceptingProxy(sites.getUrl())) {
       connectTo(proxy.getUrl());
       proxy.setFailingRequests(ErrorCode.UNAVAILABLE, this::failsRequest);
+      proxy.setObserver(this::recordRequest);
       for (int round = 0; round < ROUND_COUNT; round++) {
         for (int step = 0; step < STEP_COUNT; ) {
           step += runUntilKilled(random);
@@ -118,9 +123,11 @@ class FollowModelTest extends FeedFixture {
           }
         }
         try (DirectoryFeed feed = openKillableFeed()) {
-          runPass(feed, 0);
+          runCheckedPass(feed, 0);
           do {
-            history.add(loadFiles(feed) + runPass(feed, 60));
+            for (int elapsedSeconds : List.of(0, 30, 60)) {
+              runCheckedPass(feed, elapsedSeconds);
+            }
           } while (listFiles("in").stream().anyMatch(name -> name.matches("\\d+\\.csv")));
         }
         checkRejectedFiles();
@@ -131,68 +138,120 @@ class FollowModelTest extends FeedFixture {
     }
   }
 
+  /** Follows the advice of the messages, as an operator who knows the order. */
   private void checkRejectedFiles() throws IOException {
     List<String> rejected = listFiles("rejected");
-    for (Delivery file : deliveries.values()) {
+    Set<String> decidedKeys = new HashSet<>();
+    for (Delivery file : deliveries.descendingMap().values()) {
       String name = file.time + ".csv";
       if (rejected.contains(name)) {
-        assertTrue(
-            file.keys.stream().anyMatch(key -> mayBeUncertain(file, key)), () -> name + history);
         assertContains(
             "receipts stay as",
             Files.readString(directory.resolve("rejected", name + ".error.txt")));
-        loadOvertakenReceipts(file);
-      } else {
-        assertTrue(
-            file.keys.stream().noneMatch(key -> isUncertain(file, key)), () -> name + history);
+      }
+      for (String key : file.keys) {
+        String item = formatItem(key, file.time);
+        if (decidedKeys.add(key) && !item.equals(oracle.getItems(key))) {
+          assertTrue(rejected.contains(name), () -> item + " is lost in silence: " + history);
+          loadManually(key, file.time);
+          oracle.storeReceipt(key, item, "manual");
+        }
       }
     }
     assertEquals(
         deliveries.size(), listFiles("in/done").size() + rejected.size() / 2, history::toString);
   }
 
-  private List<Delivery> listNewerFiles(Delivery file, String key) {
-    return deliveries.tailMap(file.time, false).values().stream()
-        .filter(newer -> newer.keys.contains(key))
-        .toList();
+  private void runCheckedPass(DirectoryFeed feed, int elapsedSeconds) throws IOException {
+    Map<Integer, FeedOracle.Version> versions = readVersions();
+    reachedSites.clear();
+    interruptedSites.clear();
+    try {
+      runPass(feed, elapsedSeconds);
+    } finally {
+      history.add(lastOutput);
+      for (String line :
+          lastOutput.lines().filter(text -> text.matches("\\d+\\.csv: .*")).toList()) {
+        int file = Integer.parseInt(line.substring(0, line.indexOf('.')));
+        Set<String> reached = new HashSet<>(reachedSites.getOrDefault(file, Set.of()));
+        String status = oracle.completeAttempt(file, requireNonNull(versions.get(file)), reached);
+        assertTrue(line.startsWith(file + ".csv: " + status), () -> status + history);
+      }
+      if (writesBeforeKill.get() < 0) {
+        Set<String> reached = new HashSet<>(interruptedSites);
+        reached.addAll(reachedSites.getOrDefault(lastSentFile, Set.of()));
+        oracle.killAttempt(
+            lastSentFile,
+            requireNonNull(versions.get(lastSentFile)),
+            reached,
+            interruptedSites,
+            sites.readBaskets());
+      }
+      assertEquals(oracle.listBaskets(), sites.readBaskets(), history::toString);
+    }
   }
 
-  private boolean mayBeUncertain(Delivery file, String key) {
-    return mayBeOvertaken(file, key)
-        || listNewerFiles(file, key).stream()
-            .anyMatch(newer ->
-                file.gainedKeys.contains(key) || file.overtakingTimes.contains(newer.time));
-  }
-
-  private boolean isUncertain(Delivery file, String key) {
-    List<Delivery> newerFiles = listNewerFiles(file, key);
-    return !newerFiles.isEmpty()
-        && newerFiles.stream()
-            .allMatch(newer -> file.attemptedTimes.contains(newer.time) && !newer.hasGrown);
-  }
-
-  /** Returns whether a late file may have stored the receipt while {@code file} was growing. */
-  private boolean mayBeOvertaken(Delivery file, String key) {
-    return mayPrecedeGrowth(file, key)
-        || (file.hasGrown
-            && deliveries.values().stream()
-                .anyMatch(older ->
-                    older.keys.contains(key) && older.overtakingTimes.contains(file.time)));
-  }
-
-  /** Returns whether an older file may have gained the receipt after {@code file} was written. */
-  private boolean mayPrecedeGrowth(Delivery file, String key) {
-    return deliveries.headMap(file.time).values().stream()
-        .anyMatch(older -> older.gainedKeys.contains(key) && older.growthTime >= file.time);
-  }
-
-  /** Follows the advice of the message, as an operator who knows the order. */
-  private void loadOvertakenReceipts(Delivery file) {
-    for (String key : file.keys) {
-      if (mayBeOvertaken(file, key) && listNewerFiles(file, key).isEmpty()) {
-        loadManually(key, file.time);
+  /** Files that one listing finds arrive together, unless they have appeared a second apart. */
+  private Map<Integer, FeedOracle.Version> readVersions() throws IOException {
+    Map<Path, Instant> changeTimes = new HashMap<>();
+    for (int time : deliveries.keySet()) {
+      Path path = directory.resolve("in", time + ".csv");
+      if (Files.exists(path)) {
+        changeTimes.put(path, ((FileTime) Files.getAttribute(path, "unix:ctime")).toInstant());
       }
     }
+    Map<Integer, FeedOracle.Version> versions = new HashMap<>();
+    Instant lastChangeTime = Instant.EPOCH;
+    for (Map.Entry<Path, Instant> entry :
+        changeTimes.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
+      Path path = entry.getKey();
+      String versionName = path + " " + Files.size(path);
+      if (!arrivalIndexes.containsKey(versionName)) {
+        arrivalCount += entry.getValue().isAfter(lastChangeTime.plusSeconds(1)) ? 1 : 0;
+        lastChangeTime = entry.getValue();
+      }
+      var position =
+          new FeedOracle.Position(
+              Files.getLastModifiedTime(path).toMillis(),
+              arrivalIndexes.computeIfAbsent(versionName, _ -> arrivalCount));
+      int time = Integer.parseInt(path.getFileName().toString().replace(".csv", ""));
+      versions.put(
+          time, describeVersion(requireNonNull(deliveries.get(time)), Files.size(path), position));
+    }
+    return versions;
+  }
+
+  private static FeedOracle.Version describeVersion(
+      Delivery file, long size, FeedOracle.Position position) {
+    Map<String, String> itemsByKey = new HashMap<>();
+    file.keys.forEach(key -> itemsByKey.put(key, formatItem(key, file.time)));
+    String lastKey = null;
+    boolean isLastKeyUncertain = false;
+    if (!file.pendingText.isEmpty()) {
+      // A truncated quantity makes the last receipt a void.
+      String item = itemsByKey.remove(file.keys.getLast());
+      if (file.endsWithId) {
+        lastKey = file.keys.getLast().replaceFirst("paused.*", "");
+        isLastKeyUncertain = !itemsByKey.containsKey(lastKey);
+        itemsByKey.merge(lastKey, item, (first, second) -> first + " " + second);
+      }
+    }
+    Set<String> fileSites = file.keys.stream().map(key -> key.substring(0, 1)).collect(toSet());
+    return new FeedOracle.Version(
+        size, position, fileSites, itemsByKey, lastKey, isLastKeyUncertain);
+  }
+
+  private void recordRequest(String request, String body) {
+    Matcher marker = FILE_MARKER.matcher(body);
+    if (marker.find()) {
+      int file = Integer.parseInt(marker.group(1));
+      lastSentFile = file;
+      reachedSites.computeIfAbsent(file, _ -> ConcurrentHashMap.newKeySet()).add(getSite(request));
+    }
+  }
+
+  private static String getSite(String request) {
+    return request.split("/", -1)[3];
   }
 
   private void loadManually(String key, int time) {
@@ -305,7 +364,7 @@ class FollowModelTest extends FeedFixture {
     try (DirectoryFeed feed = openKillableFeed()) {
       for (int step = 0; step < stepCount; step++) {
         changeEnvironment(random);
-        history.add(runPass(feed, List.of(0, 10, 30, 60).get(random.nextInt(4))));
+        runCheckedPass(feed, List.of(0, 10, 30, 60).get(random.nextInt(4)));
       }
     } catch (KillError _) {
       history.add("killed");
@@ -315,6 +374,7 @@ class FollowModelTest extends FeedFixture {
   }
 
   private DirectoryFeed openKillableFeed() throws IOException {
+    arrivalIndexes.clear();
     return ((IngestCommand) parseCommand(COMMAND + " --replace"))
         .openFeed(() -> {
           if (writesBeforeKill.get() < 0) {
@@ -325,8 +385,15 @@ class FollowModelTest extends FeedFixture {
   }
 
   private boolean failsRequest(String request) {
-    return failingSites.contains(request.split("/", -1)[3])
-        || writesBeforeKill.addAndGet(InterceptingProxy.isWrite(request) ? -1 : 0) < 0;
+    if (failingSites.contains(getSite(request))) {
+      return true;
+    }
+    boolean isWrite = InterceptingProxy.isWrite(request);
+    boolean isKilled = writesBeforeKill.addAndGet(isWrite ? -1 : 0) < 0;
+    if (isKilled && (isWrite || request.contains("/fence"))) {
+      interruptedSites.add(getSite(request));
+    }
+    return isKilled;
   }
 
   private void changeEnvironment(Random random) throws IOException {
@@ -355,12 +422,9 @@ class FollowModelTest extends FeedFixture {
         .forEach(file.keys::add);
     if (random.nextInt(4) == 0) {
       // The truncated id is that of a receipt of other files.
-      file.keys.add(selectSite(random) + ",2024-03-01,0paused" + time);
+      file.keys.add(selectSite(random) + ",2024-03-01,1paused" + time);
       file.pendingText = file.endsWithId ? "paused" + time + "\n" : QUANTITY_END;
-      file.gainedKeys.addAll(file.endsWithId ? file.keys : List.of());
     }
-    recordArrival(file);
-    file.overtakingTimes.stream().filter(this::isAttempted).forEach(file.attemptedTimes::add);
     deliveries.put(time, file);
     var text = new StringBuilder(file.endsWithId ? ID_LAST_HEADER : QUANTITY_HEADER);
     file.keys.forEach(key -> text.append(file.formatLine(key)));
@@ -371,16 +435,6 @@ class FollowModelTest extends FeedFixture {
     history.add("delivered " + time + ": " + file.keys);
   }
 
-  private void recordArrival(Delivery file) {
-    file.overtakingTimes.addAll(deliveries.tailMap(file.time, false).keySet());
-  }
-
-  private boolean isAttempted(int time) {
-    return history.stream()
-        .flatMap(String::lines)
-        .anyMatch(line -> line.startsWith(time + ".csv: "));
-  }
-
   /** Appends a new receipt, or a correction of another file's. */
   private void appendReceipt(Random random) throws IOException {
     Delivery file = List.copyOf(deliveries.values()).get(random.nextInt(deliveries.size()));
@@ -389,24 +443,17 @@ class FollowModelTest extends FeedFixture {
       key = selectSite(random) + ",2024-03-01,late" + history.size();
     }
     file.keys.add(key);
-    file.gainedKeys.add(key);
     appendText(file, file.formatLine(key));
   }
 
   private void appendText(Delivery file, String rows) throws IOException {
     String text = file.pendingText + rows;
     file.pendingText = "";
-    file.hasGrown = true;
     Path path = Files.writeString(directory.resolve("open-" + file.time), text, APPEND);
     // A file has its position from its first attempt on.
-    if (!isAttempted(file.time)) {
-      Files.setLastModifiedTime(path, FileTime.fromMillis(1000 * (clockOffsetSeconds + file.time)));
-      recordArrival(file);
-    } else {
-      file.growthTime = deliveries.lastKey();
-      Files.setLastModifiedTime(
-          path, FileTime.fromMillis(1000 * (clockOffsetSeconds + file.growthTime) + 1));
-    }
+    long milliseconds =
+        oracle.isAttempted(file.time) ? 1000L * deliveries.lastKey() + 1 : 1000L * file.time;
+    Files.setLastModifiedTime(path, FileTime.fromMillis(1000 * clockOffsetSeconds + milliseconds));
     history.add("appended to " + file.time + ": " + text);
   }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Forwards HTTP requests, and runs a task just before one of the writes. */
@@ -32,6 +33,7 @@ final class InterceptingProxy implements AutoCloseable {
   private final List<String> requests = new CopyOnWriteArrayList<>();
   private final List<HttpRequest> delayedRequests = new CopyOnWriteArrayList<>();
   private volatile Predicate<String> delayPredicate = _ -> false;
+  private volatile BiConsumer<String, String> observer = (_, _) -> {};
   private volatile boolean taskCompleted;
   private volatile Predicate<String> failingRequests = _ -> false;
   private volatile ErrorCode errorCode = ErrorCode.UNAVAILABLE;
@@ -66,6 +68,11 @@ final class InterceptingProxy implements AutoCloseable {
     failingRequests = predicate;
   }
 
+  /** Passes the method, path and query of each request, and its body, before any failure. */
+  void setObserver(BiConsumer<String, String> requestObserver) {
+    observer = requestObserver;
+  }
+
   void setErrorMessage(String message) {
     errorMessage = message;
   }
@@ -98,6 +105,7 @@ final class InterceptingProxy implements AutoCloseable {
     requests.add(line);
     try (exchange) {
       byte[] body = exchange.getRequestBody().readAllBytes();
+      observer.accept(line, new String(body, UTF_8));
       if (failingRequests.test(line)) {
         exchange.sendResponseHeaders(errorCode.getHttpStatus(), 0);
         String error =

@@ -58,7 +58,11 @@ public final class BasketReader {
   private LoadRules rules;
   private @Nullable TableFactory tableFactory;
   private boolean hasBaskets;
-  private @Nullable TrailingKey trailingKey;
+
+  /** The last CSV table, if it ends inside a cell of a sale. */
+  private @Nullable CsvTable unterminatedTable;
+
+  private @Nullable UnterminatedRow unterminatedRow;
   private volatile @Nullable InputFile openFile;
 
   /** How the paths of one command relate. A directory is one table, unless it is the only path. */
@@ -149,9 +153,11 @@ public final class BasketReader {
     return tableFactory == null ? List.of() : tableFactory.getIdFields();
   }
 
-  /** Returns the key with which the last CSV table ends, if no line break follows it. */
-  public @Nullable TrailingKey getTrailingKey() {
-    return trailingKey;
+  /**
+   * Returns the last row of a reader of one file, if a further write could extend its last cell.
+   */
+  public @Nullable UnterminatedRow getUnterminatedRow() {
+    return unterminatedRow;
   }
 
   /** Returns the files and directories that the user named. */
@@ -209,6 +215,9 @@ public final class BasketReader {
         InputFile.readFile(path, settings, file -> readFile(file, tables, output));
       }
       emitReceipts(grouper, tables, datesUsed, new ChunkBuilder(output, emptyReceiptConsumer));
+      if (unterminatedTable != null && datesUsed) {
+        unterminatedRow = grouper.describeLastRow(unterminatedTable.findLastKeyRole());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -406,7 +415,7 @@ public final class BasketReader {
         CsvTable rows = new CsvTable(table, layout.separator(), settings);
         CsvRows.readRows(input, layout.separator(), firstLineNumber, rows::addRow);
         String skippedRows = rows.finishRows(file.endsWithLineBreak());
-        trailingKey = file.endsInsideCell() ? rows.findTrailingKey() : null;
+        unterminatedTable = file.endsInsideCell() && rows.endsWithSale() ? rows : null;
         yield tables.finishTable(table) + skippedRows;
       }
       case JSONL -> {

@@ -4,6 +4,7 @@ import io.bordermine.formats.CellValues;
 import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
+import io.bordermine.formats.parsing.DateParser;
 import io.bordermine.formats.parsing.TextRow;
 import io.bordermine.formats.schema.TableLayout;
 import io.bordermine.formats.validation.NonDataRowCheck;
@@ -31,7 +32,8 @@ final class CsvTable {
   private long totalCount;
   private final char separator;
   private @Nullable TextRow lastRow;
-  private final TrailingKeyCheck keyCheck;
+  private @Nullable TextRow previousRow;
+  private boolean isLastRowAccepted;
 
   /** The width of the header, or of the shortest row before {@link #lastRow}. */
   private int minWidth;
@@ -50,7 +52,6 @@ final class CsvTable {
     layout = table.getLayout();
     normalizedHeader = table.getFileHeader().stream().map(ColumnRole::normalizeName).toList();
     minWidth = normalizedHeader.size();
-    keyCheck = new TrailingKeyCheck(layout, minWidth);
     boolean endsWithItems =
         settings.matrix() == null && Arrays.binarySearch(layout.itemColumns(), minWidth - 1) >= 0;
     widthCheck = endsWithItems ? null : new RowWidthCheck(minWidth);
@@ -68,7 +69,7 @@ final class CsvTable {
     if (lastRow != null) {
       minWidth = Math.min(minWidth, lastRow.cells().size());
       hasPadding |= lastRow.cells().getLast().isEmpty();
-      keyCheck.addCompleteRow(lastRow);
+      previousRow = lastRow;
       lastRow = null;
     }
     List<String> cells = row.cells();
@@ -109,7 +110,8 @@ final class CsvTable {
     }
     lastRow = row;
     try {
-      if (table.addRow(cells) && basketColumns.length > 0 && !id.isEmpty()) {
+      isLastRowAccepted = table.addRow(cells);
+      if (isLastRowAccepted && basketColumns.length > 0 && !id.isEmpty()) {
         idCheck.addId(id, row.lineNumber());
       }
     } catch (InputException e) {
@@ -134,11 +136,33 @@ final class CsvTable {
         + (totalCount == 0 ? "" : "; total rows skipped: " + totalCount);
   }
 
-  /** Returns the last cell of the last row, if it may be the start of another receipt's key. */
-  @Nullable TrailingKey findTrailingKey() {
-    return lastRow == null || Objects.requireNonNullElse(settings.footerRows(), 0) > 0
-        ? null
-        : keyCheck.findTrailingKey(lastRow);
+  /** Returns whether the text ends with a row that has been read as a sale. */
+  boolean endsWithSale() {
+    return lastRow != null
+        && isLastRowAccepted
+        && Objects.requireNonNullElse(settings.footerRows(), 0) == 0;
+  }
+
+  /** Returns the role of the last cell, if it may be the start of another id, site or date. */
+  @Nullable ColumnRole findLastKeyRole() {
+    List<String> cells = Objects.requireNonNull(lastRow).cells();
+    int column = cells.size() - 1;
+    String cellAbove = previousRow == null ? "" : previousRow.getCell(column);
+    if (layout.basketColumns().length == 0 && cells.getLast().equals(cellAbove)) {
+      // The site compares the whole partition with that of the grown file.
+      return null;
+    } else if (IntStream.of(layout.basketColumns()).anyMatch(index -> index == column)) {
+      return ColumnRole.BASKET;
+    } else if (column == layout.siteColumn()) {
+      return ColumnRole.SITE;
+    } else if (column != layout.dateColumn() && column != layout.timeColumn()) {
+      return null;
+    }
+    // A time may go on with PM or a zone, unless the row above shows its format.
+    boolean mayContinue =
+        (previousRow == null && settings.isStated(ColumnRole.TIME))
+            || DateParser.mayContinue(cells.getLast(), cellAbove);
+    return mayContinue ? ColumnRole.DATE : null;
   }
 
   /** Throws for a labelled row that is complete, unless an option states that it is a sale. */

@@ -7,6 +7,7 @@ import io.bordermine.core.plan.TagRules;
 import io.bordermine.counting.BasketBatchBuilder;
 import io.bordermine.formats.BasketChunk;
 import io.bordermine.formats.CellValues;
+import io.bordermine.formats.ColumnRole;
 import io.bordermine.formats.InputException;
 import io.bordermine.formats.InputSettings;
 import io.bordermine.formats.InputSettings.SalesSign;
@@ -80,6 +81,10 @@ final class ReceiptGrouper implements Closeable {
   private @Nullable DateParser dateParser;
   private long bufferBytes;
   private @Nullable Basket current;
+  private @Nullable Key lastKey;
+
+  /** Whether the buffer had a row of {@link #lastKey} before the last one. */
+  private boolean isLastKeyRepeated;
 
   // Consecutive rows mostly have one time.
   private String unassignedTimeText = "";
@@ -193,7 +198,21 @@ final class ReceiptGrouper implements Closeable {
       checkSamePart(current, partIndex);
       bufferBytes += current.flags == 0 ? BASKET_BYTES + key.id.length() : 0;
     }
+    lastKey = key;
+    isLastKeyRepeated = RowFilter.isAccepted(current.flags);
     current.flags |= flags;
+  }
+
+  /** Describes the last row, whose last cell has {@code keyRole}. Call it after the emission. */
+  @Nullable UnterminatedRow describeLastRow(@Nullable ColumnRole keyRole) {
+    Key key = lastKey;
+    return key == null
+        ? null
+        : new UnterminatedRow(
+            key.site.isEmpty() ? null : key.site,
+            key.dateCode == DateParser.NO_DATE ? null : getDateParser().resolveDate(key.dateCode),
+            unnamedBasketCount == 0 ? key.id : null,
+            isLastKeyRepeated ? null : keyRole);
   }
 
   /** Adds the result of {@link TagReader#readTags} and the time of a row with an item. */

@@ -38,7 +38,7 @@ public enum ColumnKind {
   /** The last word of a name such as {@code Price Zone}, which only classifies prices. */
   private static final Pattern CODE_NAME =
       Pattern.compile(
-          ".*(zone|region|area|cent(er|re)|pool|list|book|group|class|category|label|name|code|type|tier|level|band|plan|rule|key|\\b(id|no|nr|number))");
+          ".*(zone|region|area|cent(er|re)|pool|list|book|group|class|category|label|name|code|type|tier|level|band|plan|rule|scheme|segment|model|method|key|\\b(id|no|nr|number))");
 
   /** Matches whole words of a name in lower case. */
   private final Pattern words;

@@ -1,0 +1,26 @@
+# W1000, O904, O1001: checks that asked a cell what only its column shows
+
+**Found by** the author of [W880's fix](w880-currency-before-the-sign.md) (W1000), and the independent tests of the feed and of the readers' fixes (O904, O1001).
+
+## W1000, O904: `Q-5` counted as a sale, and `FR-01` was refused
+
+**Cause.** One pattern with a list of currencies told a negative price from a code. `R-5` is both, so each entry of the list refused a code, and each omission counted a return.
+
+**Fix.** The list is gone. In a column of prices or quantities, any text may precede a sign. A column whose last word only classifies prices, such as `Price Zone` or `Cost Center`, has codes.
+There a signed cell is a number only without letters, or beside an unsigned cell with the same letters. Java and Python have the same rule.
+
+**Rejected:** to decide by the other cells alone. A file with one return has none, and two exports with one header would be read differently.
+
+**Cost.** A code such as `A-2` in a column that is named like an amount and ends in no listed word, such as `Price Grid`, is now refused. `--ignore-column` lifts that.
+
+## O1001: tables with one reading were refused
+
+| Input | Why it has one reading | Still refused |
+|---|---|---|
+| `--where 'Item!=Fish and Chips'` beside `Chips` | A cell has the whole value | Without such a cell it equals `Status!=void and open` |
+| `--where Item!=20110314` beside `40616`, the serial of that date | Items, ids and sites are no dates. In another column, a cell with the whole value shows the notation. | In a column named like a date, or without such a cell |
+| The row `Sum` with an amount, and `--null-value Sum` | It is a total like `Total` | Any other null value with an amount |
+| Till 0 whose rows are interleaved | Tills are numbered from 0 | The receipt number 0 |
+| `--time-column Date,Time` whose times have the next day's date | The basket gets the date of `Date` in both readings | A time with an offset, or before the day start |
+
+**Tests.** Rows of `cell-cases.txt`, `InputOptionsTest.cellWithTheWholeValueShowsThatItIsNoConjunction` and `FeedFilesTest.codeThatStartsLikeACurrencyIsNoReturn`. Each kind failed in Java before the fix; Python was not run on the earlier code.
