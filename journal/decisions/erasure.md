@@ -24,7 +24,7 @@ A void takes a receipt out of the counts, but its items stay in the log, an over
 - **The payload** keeps every index and id, and a copy of another basket stands for the erased one, so that no reader of ids, tags or revisions changes. Reading a position at which that basket was in the window
   is refused like reclaimed history. The payload is padded to its original size, because a scan skips that many bytes after a corrupt one.
 - **Checkpoints** name rare items, so their file names carry the last erasure, and the sweep deletes the others.
-- **The reply** waits for every node that answers. It fails if one has an archived log, which only an operator deletes.
+- **The reply** waits for every node that answers. It fails if one has an archived log, which only an operator deletes. It outwaits the [lease](../bugs/security/s704-files-that-erase-misses.md) of the others.
 
 *Cost.* The difference across an erasure usually cannot be read, so the site counts its window once for each tier. The search decodes every payload with ids. Neither is measured on a large window.
 

@@ -51,8 +51,7 @@ public final class SiteNode {
       return ingestion.getSite() + ": " + state.problem();
     }
     // Only a node that has caught up checks its files, which each start repeats.
-    return ingestion.getLog().hasErasedItems()
-        ? ingestion.getSite() + ": an erased receipt awaits its removal from the files"
-        : "";
+    String problem = ingestion.getLog().findErasureProblem();
+    return problem.isEmpty() ? "" : ingestion.getSite() + ": " + problem;
   }
 }

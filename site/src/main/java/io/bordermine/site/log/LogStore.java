@@ -36,12 +36,16 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The log on one disk. Methods block. The caller serializes recovery, appends, generations,
  * deletion and closing; reads and compaction may run concurrently with them.
  */
 public final class LogStore implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
+
   /** A read error may pass, so it fails this many recoveries before it counts as corruption. */
   private static final int STRICT_RECOVERY_COUNT = 5;
 
@@ -64,6 +68,7 @@ public final class LogStore implements Closeable {
   /** Counts the changes that may have brought erased items back: repairs, and new logs. */
   private final AtomicLong repairCount = new AtomicLong();
 
+  private volatile List<String> unsweptArchives = List.of();
   private volatile Sweep lastSweep = new Sweep(0, 0);
 
   /** Names a removal of erased items. It covers the segments that were sealed at its start. */
@@ -378,14 +383,28 @@ public final class LogStore implements Closeable {
       }
       disk.syncDirectory();
       index.unloadMappedBlocks();
+      checkArchives();
       lastSweep = sweep;
     }
+  }
+
+  /** Updates {@link #getUnsweptArchives}, as after an operator has removed one. */
+  public void checkArchives() throws IOException {
+    synchronized (compactor) {
+      unsweptArchives =
+          new Archives(disk).listUnswept(index.getErasures().collectIds(index.findLastErasure()));
+    }
+  }
+
+  /** Returns the prefixes of the archives that may have erased items. Any thread may call it. */
+  public List<String> getUnsweptArchives() {
+    return unsweptArchives;
   }
 
   /** Returns true if it cannot tell. */
   public boolean mayHaveArchive() {
     try {
-      return files.hasArchive();
+      return !new Archives(disk).listPrefixes().isEmpty();
     } catch (IOException _) {
       return true;
     }
@@ -426,15 +445,29 @@ public final class LogStore implements Closeable {
   /** Durably empties the log. Its segments remain on the disk under other names. */
   public void archiveRecords() throws IOException {
     synchronized (compactor) {
+      sweepBeforeArchive();
       writer.sealSegment();
+      String prefix =
+          new Archives(disk).startArchive(index.getErasures().collectIds(getErasedSequence()));
       commitFile.deleteFile();
-      files.archiveSegments();
+      files.archiveSegments(prefix);
       repairCount.incrementAndGet();
       generationFiles.writeGeneration(Generation.NONE);
       generation = 0;
       storedCommittedSequence = 0;
       ambiguousSequence = 0;
       index.resetEntries(new EntryTable(disk), RecordId.ORIGIN, LogBase.ORIGIN);
+    }
+  }
+
+  private void sweepBeforeArchive() {
+    try {
+      if (getErasedSequence() < index.findLastErasure()) {
+        runSweep(startSweep());
+      }
+    } catch (IOException e) {
+      // The log may be abandoned because it is corrupt. Its archive then counts as unswept.
+      LOGGER.warn("cannot remove an erased receipt before archiving the log: {}", e.toString());
     }
   }
 

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +24,6 @@ final class SegmentFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
   private static final Pattern NAME = Pattern.compile("[0-9]{12}\\.log");
   private static final String TEMPORARY_NAME = "compaction.tmp";
-  private static final String ARCHIVE_PREFIX = "archive-";
   private static final int PAGE_BYTES = 4096;
 
   private final Disk disk;
@@ -226,19 +224,8 @@ final class SegmentFiles {
     disk.delete(TEMPORARY_NAME);
   }
 
-  boolean hasArchive() throws IOException {
-    return disk.listFiles().stream().anyMatch(name -> name.startsWith(ARCHIVE_PREFIX));
-  }
-
-  /** Renames all segments to {@code archive-N-NAME}, with a number that no archive has. */
-  void archiveSegments() throws IOException {
-    List<String> names = disk.listFiles();
-    String prefix =
-        IntStream.iterate(1, number -> number + 1)
-            .mapToObj(number -> ARCHIVE_PREFIX + number + "-")
-            .filter(candidate -> names.stream().noneMatch(name -> name.startsWith(candidate)))
-            .findFirst()
-            .orElseThrow();
+  /** Puts {@code prefix} before the names of all segments. */
+  void archiveSegments(String prefix) throws IOException {
     LOGGER.warn("{}: the site has abandoned this log's history; archiving it as {}*", site, prefix);
     for (long segment : listSegments()) {
       disk.rename(formatName(segment), prefix + formatName(segment));

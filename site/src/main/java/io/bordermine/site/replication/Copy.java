@@ -17,6 +17,7 @@ record Copy(
     DiskQueue queue,
     CopyState state,
     ClockReadings clocks,
+    ReadinessLease lease,
     PeerRoutes routes,
     SpareRecords spareRecords,
     CoordinatorRecordStore coordinatorRecord) {

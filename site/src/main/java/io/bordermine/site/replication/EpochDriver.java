@@ -239,6 +239,10 @@ final class EpochDriver implements RoleRunner.Listener {
     epochs.onTick(elapsedMillis);
     applyState();
     reads.advanceTime(elapsedMillis);
+    if (epochs.isServing() && !epochs.needsConfirmation()) {
+      // Without a voting spare, no pair can form without this copy.
+      copy.lease().extendFrom(copy.runtime().loop().nanoTime());
+    }
     channel.sendHeartbeat(elapsedMillis);
     connectPeers();
     boolean isLonePair = channel.getLinkCount() == 1 && epoch.getMembersCount() == 2;

@@ -43,7 +43,15 @@ final class ErasureConfirmation {
             .toList();
     List<String> archiveIds =
         reports.stream().filter(NodeReport::getHasArchive).map(NodeReport::getNode).toList();
-    if (!lateIds.isEmpty() && copy.runtime().loop().nanoTime() - startNanos < TIMEOUT.toNanos()) {
+    List<String> offlineIds =
+        nodes.stream()
+            .map(NodeEndpoint::getId)
+            .filter(id -> reports.stream().noneMatch(report -> report.getNode().equals(id)))
+            .toList();
+    long elapsedNanos = copy.runtime().loop().nanoTime() - startNanos;
+    // A node that refuses this one's connection may still run, and be ready until its lease ends.
+    if ((!lateIds.isEmpty() && elapsedNanos < TIMEOUT.toNanos())
+        || (!offlineIds.isEmpty() && elapsedNanos < ReadinessLease.DURATION.toNanos())) {
       copy.runtime().loop().schedule(POLL_INTERVAL, this::pollNodes);
     } else if (!lateIds.isEmpty()) {
       fail(
@@ -56,11 +64,7 @@ final class ErasureConfirmation {
           "the nodes %s have files archive-*.log of an abandoned history, which may hold its items; delete those",
           archiveIds);
     } else {
-      result.complete(
-          nodes.stream()
-              .map(NodeEndpoint::getId)
-              .filter(id -> reports.stream().noneMatch(report -> report.getNode().equals(id)))
-              .toList());
+      result.complete(offlineIds);
     }
   }
 

@@ -11,6 +11,7 @@ import io.bordermine.site.replication.wire.FollowReply;
 import io.bordermine.site.replication.wire.FollowRequest;
 import io.bordermine.site.replication.wire.Transfer;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,6 +61,8 @@ final class LogFeed implements Cancellable {
       reply.setMissingAfter(Positions.encode(copy.getIndex().getTail()));
     }
     var committed = new RecordId(request.getCommittedSequence(), request.getCommittedHash());
+    // Before the state, which then has every record that the lease includes.
+    Duration lease = copy.lease().getRemainingTime();
     State state = copy.state().getPublished();
     long firstSequence = 0;
     if (sameEpoch && addSpareLogs(request, committed)) {
@@ -71,6 +74,7 @@ final class LogFeed implements Cancellable {
       boolean linked =
           copy.getIndex().containsRecord(start) && copy.getIndex().containsRecord(committed);
       reply.setCommittedSequence(state.committed().sequence()).setConflict(!linked);
+      reply.setLeaseMillis(lease.toMillis());
       reply.setLastChange(copy.coordinatorRecord().getMark());
       firstSequence = linked && request.getNumber() > 1 ? start.sequence() + 1 : 0;
     }

@@ -204,6 +204,14 @@ final class LogFollower implements Cancellable {
       boolean behind = request.getStart().getSequence() < reply.getCommittedSequence();
       caughtUp = reply.hasCommittedSequence() && (caughtUp || !behind);
       copy.state().setFollowedNode(caughtUp ? source.getId() : "");
+      if (reply.hasCommittedSequence() && !behind) {
+        copy.lease()
+            .extendFrom(
+                requestNanos,
+                reply.hasLeaseMillis()
+                    ? Duration.ofMillis(reply.getLeaseMillis())
+                    : ReadinessLease.DURATION);
+      }
       if (request.getNumber() == 1) {
         sendRequest(request, REPLY_TIMEOUT);
       } else if (request.getTransfer().getRecordsCount() > 0) {

@@ -58,6 +58,8 @@ final class LogMaintenance implements Cancellable {
       scheduleCheck();
     } else if (copy.hasErasedItems()) {
       copy.queue().submitTask(copy.store()::startSweep, this::runSweep, this::reportFailure);
+    } else if (!copy.store().getUnsweptArchives().isEmpty()) {
+      queue.submitAction(copy.store()::checkArchives, this::scrubOrCompact, this::reportFailure);
     } else {
       scrubOrCompact();
     }

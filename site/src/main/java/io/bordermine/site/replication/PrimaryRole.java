@@ -100,6 +100,11 @@ final class PrimaryRole implements RoleRunner.PairRole {
     private Duration replyTimeout = REPLY_TIMEOUT;
     private boolean reconciled;
 
+    /** When the last request was sent, and the last one that has a reply. */
+    private long requestNanos;
+
+    private long answeredNanos;
+
     /** The last {@code reconciled_epoch_id} that has been sent. */
     private long announcedEpochId;
 
@@ -150,6 +155,7 @@ final class PrimaryRole implements RoleRunner.PairRole {
         return;
       }
       awaitingReply = false;
+      answeredNanos = requestNanos;
       timer.cancel();
       if (!reply.getError().isEmpty()) {
         failSession(reply.getError());
@@ -229,6 +235,7 @@ final class PrimaryRole implements RoleRunner.PairRole {
         writes.resumeWrites(reply.getTailSequence(), this::resumeExchange);
       }
       if (reconciled) {
+        copy.lease().extendFrom(answeredNanos);
         listener.onReconciled(announcedEpochId);
         if (session == this) {
           copy.state().setStage(CopyHealth.REPLICATING, "");
@@ -257,6 +264,7 @@ final class PrimaryRole implements RoleRunner.PairRole {
     }
 
     private void sendRequest(ReplicationRequest.Builder request) {
+      requestNanos = copy.runtime().loop().nanoTime();
       exchange.setNumber(exchange.getNumber() + 1);
       request.setExchange(exchange).setCoordinatorRecord(copy.coordinatorRecord().getRecord());
       request.setTrustedMillis(copy.clocks().getTrustedMillis());

@@ -118,6 +118,9 @@ final class ReplicaRole implements RoleRunner.PairRole {
     private final Exchange.Builder expected = Exchange.newBuilder().setNumber(1);
     private @Nullable Exchange runningExchange;
 
+    /** When the last reply was sent. The primary sends its next request only after that. */
+    private long replyNanos;
+
     Session(Connection connection) {
       this.connection = connection;
     }
@@ -173,11 +176,13 @@ final class ReplicaRole implements RoleRunner.PairRole {
                 runningExchange = null;
                 copy.state().publishState();
                 if (session == this && request.getReconciledEpochId() != 0) {
+                  copy.lease().extendFrom(replyNanos);
                   listener.onReconciled(request.getReconciledEpochId());
                   if (session == this && !copy.state().isReplicating()) {
                     copy.state().setStage(CopyHealth.REPLICATING, "");
                   }
                 }
+                replyNanos = copy.runtime().loop().nanoTime();
                 sendReply(exchange, reply);
               },
               error -> {

@@ -77,6 +77,7 @@ public final class ReplicatedLog implements CommittedLog {
             queue,
             state,
             new ClockReadings(runtime.loop()),
+            new ReadinessLease(runtime.loop()),
             new PeerRoutes(),
             new SpareRecords(index),
             new CoordinatorRecordStore(runtime, settings, queue, state));
@@ -267,6 +268,23 @@ public final class ReplicatedLog implements CommittedLog {
   /** Returns whether a file of this node may still hold the items of an erased receipt. */
   public boolean hasErasedItems() {
     return copy.hasErasedItems();
+  }
+
+  /** Returns why the files may have the items of an erased receipt, or "". Thread-safe. */
+  public String findErasureProblem() {
+    // The log has an erasure before the lease that includes it is extended.
+    if (copy.lease().getRemainingTime().isZero()) {
+      return "no other node of the site has confirmed within %d s that this log is current"
+          .formatted(ReadinessLease.DURATION.toSeconds());
+    }
+    if (copy.hasErasedItems()) {
+      return "an erased receipt awaits its removal from the files";
+    }
+    List<String> archives = copy.store().getUnsweptArchives();
+    return archives.isEmpty()
+        ? ""
+        : "the files %s* of an abandoned history may hold an erased receipt; delete them, or move them out of this node's directory"
+            .formatted(String.join("*, ", archives));
   }
 
   @Override

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
@@ -47,40 +46,6 @@ class ErasureTest {
 
   private LoadingSite loader = new LoadingSite(SimulatedSite.startWithSpare(0));
   private SimulatedSite site = loader.site;
-
-  @Test
-  void knownBugReturningNodeWithAnArchiveIsNotReady() throws IOException {
-    loader.writeBatch(INSERT, "1=tea", "7=secret");
-    site.runSeconds(2);
-    String archiveName = "archive-1-000000000001.log";
-    site.spare.disk.mount().open(archiveName).close();
-    site.spare.disk.mount().syncDirectory();
-    site.spare.machine.losePower();
-    assertEquals(List.of("spare"), eraseReceipt("7", false).offlineNodes());
-    site.spare.start();
-    site.runSeconds(30);
-    assertTrue(
-        isSpareReady() && site.spare.disk.mount().listFiles().contains(archiveName),
-        "S704 no longer shows: expect the opposite");
-    abort("known bug S704: the node is ready with an archive from before the erasure");
-  }
-
-  @Test
-  void knownBugResumedSpareIsNotReadyWithTheItems() throws IOException {
-    loader.writeBatch(INSERT, "1=tea", "7=secret");
-    site.runSeconds(2);
-    site.spare.machine.pause();
-    assertEquals(List.of("spare"), eraseReceipt("7", false).offlineNodes());
-    site.spare.machine.resume();
-    assertTrue(
-        isSpareReady() && StoredItems.readItems(site.spare.disk).contains("secret"),
-        "S705 no longer shows: expect the opposite");
-    abort("known bug S705: the spare is ready before it has heard of the erasure");
-  }
-
-  private boolean isSpareReady() {
-    return site.spare.getLog().isSpare() && !site.spare.getLog().hasErasedItems();
-  }
 
   @Test
   void removesEveryVersionOnEveryDateFromAllNodes() throws IOException {

@@ -7,7 +7,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 
 /**
  * The erasure records of a log. They belong to no partition, and never expire. Thread-safe. See
@@ -54,6 +57,19 @@ public final class Erasures {
         .mapToLong(RecordHeader::getFirstSequence)
         .filter(first -> first <= sequence)
         .reduce(0, Math::max);
+  }
+
+  /** Names the erasures up to {@code sequence}, so that those of two histories can be compared. */
+  public Set<String> collectIds(long sequence) {
+    return recordsBySequence.values().stream()
+        .filter(record -> record.getFirstSequence() <= sequence)
+        .map(record ->
+            "%d %d %s"
+                .formatted(
+                    record.getFirstSequence(),
+                    record.epochDay(),
+                    record.fields().getErasure().getIdHashesList()))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns, by insert sequence, the baskets that the records up to {@code sequence} erase. */
