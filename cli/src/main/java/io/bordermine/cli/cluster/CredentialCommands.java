@@ -181,7 +181,7 @@ abstract class CredentialCommands implements Callable<Integer> {
         serials.addAll(
             matches.subList(0, matches.size() - (keepNewest && !isSerialNumber ? 1 : 0)));
       }
-      deployment.getAuthority().revokeSerials(serials);
+      deployment.revokeSerials(serials);
       System.out.println(deployment.publishRevocations());
       System.err.printf(
           "Listed %d credentials as revoked. To apply the list, copy it into credentials/ on a"

@@ -1,5 +1,6 @@
 package io.bordermine.cli.cluster;
 
+import io.bordermine.cli.cluster.AutomaticRevocations.Holder;
 import io.bordermine.core.Validation;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import io.bordermine.node.configuration.ProcessConfiguration;
@@ -15,15 +16,18 @@ import io.bordermine.runtime.security.Token;
 import io.bordermine.runtime.system.FileDisk;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The directory that {@code cluster init} writes: the authority, the tokens and the bundles. */
@@ -43,7 +47,7 @@ final class Deployment {
     authority = new CertificateAuthority(directory.resolve(AUTHORITY_DIRECTORY));
   }
 
-  /** Creates or updates a deployment. Existing credentials are kept. */
+  /** Creates or updates a deployment. What stays in the host list keeps its credentials. */
   static void writeDirectory(Path directory, ClusterConfiguration cluster)
       throws IOException, GeneralSecurityException {
     Path file = directory.resolve(ClusterConfiguration.FILE_NAME);
@@ -90,6 +94,45 @@ final class Deployment {
         Files.delete(file);
       }
     }
+    revokeDepartures(next);
+  }
+
+  private void revokeDepartures(ClusterConfiguration next)
+      throws IOException, GeneralSecurityException {
+    Set<Holder> listed = collectHolders(next);
+    Set<Holder> departed = collectHolders(cluster);
+    departed.removeAll(listed);
+    AutomaticRevocations revocations = readAutomaticRevocations();
+    revocations.revokeHolders(departed);
+    List<String> returned = revocations.restoreHolders(listed);
+    if (!departed.isEmpty()) {
+      System.err.printf(
+          "These have left the host list, and lose their access once any bundle is copied: %s. If that is a mistake, first run this command with the correct list.%n",
+          departed);
+    }
+    if (!returned.isEmpty()) {
+      System.err.printf(
+          "These have returned to the host list: %s. If a bundle was copied in between, they need their new bundles and tokens.%n",
+          returned);
+    }
+  }
+
+  private static Set<Holder> collectHolders(ClusterConfiguration cluster) {
+    return Stream.concat(
+            cluster.processes().stream()
+                .map(process -> new Holder(process.id(), process.getHost())),
+            cluster.sites().stream().map(site -> new Holder("ingestion-" + site.id(), "")))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private AutomaticRevocations readAutomaticRevocations() {
+    return new AutomaticRevocations(authority, directory.resolve(AUTHORITY_DIRECTORY));
+  }
+
+  /** Adds {@code serials} to the revocation list for good. */
+  void revokeSerials(List<BigInteger> serials) throws IOException, GeneralSecurityException {
+    readAutomaticRevocations().forgetSerials(serials);
+    authority.revokeSerials(serials);
   }
 
   ClusterConfiguration getCluster() {
@@ -126,10 +169,16 @@ final class Deployment {
   }
 
   private void writeDerivedFiles() throws IOException, GeneralSecurityException {
-    authority.copyPublicFiles(directory.resolve(CREDENTIALS_DIRECTORY));
     for (var host : groupProcessesByHost().entrySet()) {
       writeBundle(getBundle(host.getKey()), host.getValue());
     }
+    var _ = publishRevocations();
+    authority.writeBrowserCertificate(
+        directory.resolve(CREDENTIALS_DIRECTORY),
+        cluster.listProcesses(Role.COORDINATOR).stream()
+            .map(ProcessConfiguration::getHost)
+            .distinct()
+            .toList());
     for (Token.Role role :
         List.of(Token.Role.ADMINISTRATOR, Token.Role.ANALYST, Token.Role.MONITORING)) {
       issueTokenIfAbsent(role.toString(), role, Set.of());

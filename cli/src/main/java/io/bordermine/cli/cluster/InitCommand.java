@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
     name = "init",
     description =
         "Writes a bundle of configuration and credentials for each host. Run it again with a"
-            + " changed host list to add sites or replace hosts; existing credentials are kept.")
+            + " changed host list to add sites or replace hosts; what leaves the list is revoked.")
 final class InitCommand implements Callable<Integer> {
   private static final int MAX_SITES_WITHOUT_AGGREGATORS = 2000;
   private static final int SITES_PER_AGGREGATOR = 500;

@@ -135,6 +135,10 @@ final class MembershipCommands {
     public Integer call() throws IOException, InterruptedException {
       try (var topology = new TopologyFile(connection.getClusterPath())) {
         sendChange("DELETE", "", null);
+        if (!topology.isLocal()) {
+          System.err.println(
+              "To revoke the site's credentials, remove it from the host list, run `cluster init`, and copy the coordinators' bundles.");
+        }
         topology.removeSite(site);
         topology.applyLocally(site, List.of());
       }

@@ -1,8 +1,8 @@
 package io.bordermine.cli.cluster;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
@@ -21,6 +21,7 @@ import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.NodeIdentity;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.site.log.LogBackup;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -34,7 +35,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -55,32 +55,6 @@ final class ClusterInitTest {
   private static final String HOST_LIST = "coordinator hq.invalid\nsite a a1.invalid a2.invalid\n";
 
   @TempDir Path directory;
-
-  @Test
-  void knownBugAuthorityIsValidOnlyForTheHostsOfTheCluster() throws Exception {
-    runInit(HOST_LIST);
-    try (var input = Files.newInputStream(directory.resolve("credentials/ca.pem"))) {
-      var authority =
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-      String nameConstraintsId = "2.5.29.30";
-      assertNull(authority.getExtensionValue(nameConstraintsId), "S708 no longer shows");
-    }
-    abort("known bug S708: the authority has no name constraints");
-  }
-
-  @Test
-  void knownBugNodeStartsWithATruncatedRevocationList() throws Exception {
-    runInit(HOST_LIST);
-    Path file = directory.resolve("hosts/a1.invalid/credentials/revoked.pem");
-    Files.writeString(file, Files.readString(file).substring(0, 100));
-    var failure =
-        assertThrows(
-            GeneralSecurityException.class,
-            () -> new Credentials(file.resolveSibling(""), "a-primary"),
-            "O723 no longer shows");
-    assertTrue(failure.toString().contains("revoked.pem"), failure::toString);
-    abort("known bug O723: the node does not start to fetch an intact list");
-  }
 
   @Test
   void bundleHoldsOnlyItsOwnKey() throws Exception {
@@ -689,6 +663,25 @@ final class ClusterInitTest {
     } finally {
       servers.forEach(server -> server.stop(0));
     }
+  }
+
+  @Test
+  void knownBugRunningClientSkipsACoordinatorThatIsRevokedLater() throws Exception {
+    runInit("coordinator 127.0.0.1\nsite s x y");
+    HttpsServer server = startIdServer("coordinator-0");
+    List<URI> urls = List.of(URI.create("https://127.0.0.1:" + server.getAddress().getPort()));
+    Path caFile = directory.resolve("credentials/ca.pem");
+    try (var client =
+        new BordermineClient(new ClientSettings(urls, Map.of(), "secret", caFile, Duration.ZERO))) {
+      runCredentialCommand(new CredentialCommands.Revoke(), "coordinator-0");
+      assertRefused("is revoked", () -> requestServerId(urls));
+      assertDoesNotThrow(
+          () -> client.callCoordinator(ApiRequest.createGet("/v1/status"), InputStream::read),
+          "S1201 no longer shows");
+    } finally {
+      server.stop(0);
+    }
+    abort("known bug S1201: a client keeps the revocation list of its start");
   }
 
   private HttpsServer startIdServer(String processId) throws Exception {

@@ -1,6 +1,5 @@
 package io.bordermine.cli.ingest;
 
-import io.bordermine.site.border.resources.ProcessMemory;
 import static java.util.Objects.requireNonNull;
 
 import io.bordermine.client.BordermineClient;
@@ -18,6 +17,7 @@ import io.bordermine.runtime.transport.TcpNetwork;
 import io.bordermine.server.HttpServer;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.SiteSettings;
+import io.bordermine.site.border.resources.ProcessMemory;
 import io.bordermine.site.ingestion.IngestionService;
 import io.bordermine.site.ingestion.SiteRoutes;
 import io.bordermine.site.log.LogSettings;
@@ -42,7 +42,8 @@ final class InProcessSites implements AutoCloseable {
   private final BordermineClient client;
 
   private static final class Host {
-    final SiteRoutes routes = new SiteRoutes(new ItemDictionary(), new ProcessMemory(Runtime.getRuntime().maxMemory()));
+    final SiteRoutes routes =
+        new SiteRoutes(new ItemDictionary(), new ProcessMemory(Runtime.getRuntime().maxMemory()));
     final HttpServer server = HttpServer.startOnLoopback(routes::registerRoutes);
     final TcpNetwork network = new TcpNetwork("cluster", null, 1);
     final Map<String, IngestionService> services = new HashMap<>();

@@ -60,7 +60,7 @@ final class NodeCredentials implements Runnable {
         Executors.newScheduledThreadPool(
                 1, Thread.ofPlatform().name("credentials").daemon().factory())
             .scheduleWithFixedDelay(
-                new NodeCredentials(credentials), RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
+                new NodeCredentials(credentials), 0, RELOAD_SECONDS, TimeUnit.SECONDS);
     return credentials;
   }
 

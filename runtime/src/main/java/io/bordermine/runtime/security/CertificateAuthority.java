@@ -26,6 +26,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.CRLReason;
@@ -33,8 +35,10 @@ import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -50,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class CertificateAuthority {
   static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   private static final String KEY_FILE = "ca-key.pem";
+  private static final String BROWSER_FILE = "browser-ca.pem";
   private static final String ISSUED_FILE = "issued.tsv";
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
 
@@ -81,12 +86,7 @@ public final class CertificateAuthority {
     KeyPair keys = generateKeyPair();
     var name = new X500Principal("CN=bordermine " + clusterId);
     byte[] encoded =
-        startCertificate(name, keys.getPublic(), name, keys.getPublic(), AUTHORITY_VALIDITY)
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-            .addExtension(
-                Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
-            .build(createSigner(keys.getPrivate()))
-            .getEncoded();
+        startAuthority(name, keys.getPublic()).build(createSigner(keys.getPrivate())).getEncoded();
     FileDisk.replaceFile(
         directory.resolve(KEY_FILE),
         Pem.formatBlock(Pem.PRIVATE_KEY, keys.getPrivate().getEncoded()));
@@ -96,6 +96,42 @@ public final class CertificateAuthority {
     var authority = new CertificateAuthority(directory);
     authority.writeRevocations(Set.of());
     return authority;
+  }
+
+  /**
+   * Writes a certificate of this authority that is valid only for the servers of {@code hosts}. A
+   * browser would trust the unconstrained one for every host name.
+   */
+  public void writeBrowserCertificate(Path targetDirectory, Collection<String> hosts)
+      throws IOException, GeneralSecurityException {
+    byte[] encoded =
+        startAuthority(certificate.getSubjectX500Principal(), certificate.getPublicKey())
+            .addExtension(Extension.nameConstraints, true, createConstraints(hosts))
+            .addExtension(
+                Extension.extendedKeyUsage,
+                false,
+                new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+            .build(createSigner(key))
+            .getEncoded();
+    FileDisk.replaceFile(
+        targetDirectory.resolve(BROWSER_FILE),
+        Pem.formatBlock(Pem.CERTIFICATE, encoded),
+        Credentials.PUBLIC_PERMISSIONS);
+  }
+
+  private static NameConstraints createConstraints(Collection<String> hosts) {
+    // A type of name without a permitted subtree is unconstrained. No server has these two.
+    return new NameConstraints(
+        Stream.concat(Stream.of("invalid", "0.0.0.0"), hosts.stream())
+            .map(host -> IPAddress.isValidIPv4(host) ? host + "/32" : host)
+            .map(host -> IPAddress.isValidIPv6(host) ? host + "/128" : host)
+            .map(host ->
+                host.contains("/")
+                    ? new GeneralName(GeneralName.iPAddress, host)
+                    : createHostName(host))
+            .map(GeneralSubtree::new)
+            .toArray(GeneralSubtree[]::new),
+        null);
   }
 
   /** Writes a new key and certificate for {@code processId} into {@code credentialsDirectory}. */
@@ -191,11 +227,22 @@ public final class CertificateAuthority {
   /** Adds {@code serials} to the revocation list. */
   public void revokeSerials(Collection<BigInteger> serials)
       throws IOException, GeneralSecurityException {
+    editRevocations(revoked -> revoked.addAll(serials));
+  }
+
+  /** Removes {@code serials} from the list. Nodes that have received them keep refusing them. */
+  public void restoreSerials(Collection<BigInteger> serials)
+      throws IOException, GeneralSecurityException {
+    editRevocations(revoked -> serials.forEach(revoked::remove));
+  }
+
+  private void editRevocations(Consumer<Set<BigInteger>> edit)
+      throws IOException, GeneralSecurityException {
     // Two concurrent commands would otherwise lose one's entries.
     try (var channel = FileChannel.open(directory.resolve(KEY_FILE), StandardOpenOption.WRITE);
         var _ = channel.lock()) {
-      Set<BigInteger> revoked = new TreeSet<>(serials);
-      revoked.addAll(readRevocations().serials());
+      Set<BigInteger> revoked = new TreeSet<>(readRevocations().serials());
+      edit.accept(revoked);
       writeRevocations(revoked);
     }
   }
@@ -217,6 +264,14 @@ public final class CertificateAuthority {
         String.join("\t", serial.toString(16), name, role, now + "\n"),
         StandardOpenOption.APPEND,
         StandardOpenOption.DSYNC);
+  }
+
+  private static X509v3CertificateBuilder startAuthority(X500Principal name, PublicKey publicKey)
+      throws IOException, GeneralSecurityException {
+    return startCertificate(name, publicKey, name, publicKey, AUTHORITY_VALIDITY)
+        .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+        .addExtension(
+            Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
   }
 
   private static X509v3CertificateBuilder startCertificate(

@@ -39,6 +39,10 @@ public final class Credentials {
   private final String processId;
   private final Path keyFile;
   private final Path revocationsFile;
+
+  /** The list that this process has last had. Only it writes the file, so no copy truncates it. */
+  private final Path loadedListFile;
+
   private final X509Certificate authority;
   private final ReplaceableKeyManager keyManager = new ReplaceableKeyManager();
 
@@ -48,6 +52,7 @@ public final class Credentials {
   private volatile RevocationList revocations;
   private volatile SSLContext acceptingSslContext;
   private volatile SSLContext sslContext;
+  private int storedRevocationCount = -1;
   private byte[] lastFileContent = new byte[0];
   private long unchangedReloadCount = -1;
 
@@ -56,19 +61,29 @@ public final class Credentials {
     this.processId = processId;
     keyFile = getKeyFile(directory, processId);
     revocationsFile = directory.resolve(REVOCATIONS_FILE);
+    loadedListFile = directory.resolve(processId + ".loaded-revocations");
     authority = Pem.parseCertificate(Files.readString(directory.resolve(AUTHORITY_FILE)));
+    revocations = readRevocations();
+    installKey(Files.readString(keyFile));
+    sslContext = createSslContext(true);
+    acceptingSslContext = createSslContext(false);
+  }
+
+  private RevocationList readRevocations() throws IOException, GeneralSecurityException {
     try {
-      revocations =
-          RevocationList.parse(Files.readAllBytes(revocationsFile), authority.getPublicKey());
+      return RevocationList.parse(Files.readAllBytes(revocationsFile), authority.getPublicKey());
     } catch (GeneralSecurityException e) {
+      // An interrupted copy is malformed. The list of another authority is not.
+      if (e instanceof CRLException && Files.exists(loadedListFile)) {
+        LOGGER.warn(
+            "{} is malformed, so using {}; repeat its copy", revocationsFile, loadedListFile);
+        return RevocationList.parse(Files.readAllBytes(loadedListFile), authority.getPublicKey());
+      }
       throw new GeneralSecurityException(
           "%s is invalid, so copy that of a coordinator: %s"
               .formatted(revocationsFile, e.getMessage()),
           e);
     }
-    installKey(Files.readString(keyFile));
-    sslContext = createSslContext(true);
-    acceptingSslContext = createSslContext(false);
   }
 
   /** Returns the file that holds both the key and the certificate, so one rename replaces them. */
@@ -87,7 +102,19 @@ public final class Credentials {
       reloadKey();
     } finally {
       // A partly copied key file must not delay a revocation.
-      reloadRevocations();
+      try {
+        reloadRevocations();
+      } finally {
+        storeLoadedList();
+      }
+    }
+  }
+
+  private void storeLoadedList() throws IOException {
+    RevocationList current = revocations;
+    if (current.size() != storedRevocationCount) {
+      FileDisk.replaceFile(loadedListFile, current.formatPem(), PUBLIC_PERMISSIONS);
+      storedRevocationCount = current.size();
     }
   }
 
