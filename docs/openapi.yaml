@@ -1495,6 +1495,10 @@ components:
               date: {$ref: "#/components/schemas/PartitionDate"}
               basketCount: {type: integer, format: int64}
               contentHash: {type: string}
+        tags:
+          description: The values of each tag of the load
+          type: object
+          additionalProperties: {type: array, items: {type: string}}
     LoadActions:
       type: object
       required: [partitions]

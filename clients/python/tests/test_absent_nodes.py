@@ -27,7 +27,6 @@ def test_request_leaves_a_node_that_no_longer_has_the_site() -> None:
         create_group(refusals[2:]).fetch_json("GET", "/v1/sites/s/log")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug O712")
 def test_time_column_loads_a_site_while_another_is_down(monkeypatch: pytest.MonkeyPatch) -> None:
     paths: list[str] = []
 
@@ -35,7 +34,7 @@ def test_time_column_loads_a_site_while_another_is_down(monkeypatch: pytest.Monk
         paths.append(request.url.path)
         if request.url.path == "/v1/sites/up/day-rule":
             return httpx.Response(200, json={"dayStart": "00:00"})
-        return httpx.Response(503)
+        return httpx.Response(200 if request.url.path == "/v1/sites/up/fence" else 503, json={})
 
     monkeypatch.setattr(httpx.HTTPTransport, "handle_request", handle_request)
     frame = pd.DataFrame(
@@ -55,7 +54,37 @@ def test_time_column_loads_a_site_while_another_is_down(monkeypatch: pytest.Monk
     assert any(path.startswith("/v1/sites/up/batches/") for path in paths)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug O713")
+@pytest.mark.parametrize(("day_start", "is_written"), [("00:00", True), ("04:00", False)])
+def test_late_site_is_written_only_if_it_has_the_assumed_day_rule(
+    monkeypatch: pytest.MonkeyPatch, day_start: str, is_written: bool
+) -> None:
+    paths: list[str] = []
+
+    def handle_request(_: object, request: httpx.Request) -> httpx.Response:
+        paths.append(path := request.url.path)
+        if path == "/v1/sites/late/day-rule":
+            is_first = paths.count(path) == 1
+            return httpx.Response(503 if is_first else 200, json={"dayStart": day_start})
+        return httpx.Response(200 if path.endswith("day-rule") else 503, json={"dayStart": "00:00"})
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", handle_request)
+    frame = pd.DataFrame(
+        {"store": ["up", "late"], "receipt": 1, "item": "tea", "sold": "2026-03-02 02:00:00"}
+    )
+    with (
+        Client(URLS, {"up": URLS[:1], "late": URLS[1:]}, retry_seconds=0.0) as client,
+        pytest.raises(UnavailableError),
+    ):
+        client.insert_receipts(
+            frame,
+            site_column="store",
+            basket_column="receipt",
+            item_column="item",
+            time_column="sold",
+        )
+    assert ("/v1/sites/late/loads/check" in paths) == is_written
+
+
 def test_check_of_a_silent_site_ends_within_its_retry_time() -> None:
     read_timeouts: list[float] = []
 

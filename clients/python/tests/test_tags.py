@@ -98,3 +98,21 @@ def test_item_group_counts_as_one_item(client: Client) -> None:
         frozenset(["Acme_Inc", "9"]): 1,
     }
     client.replace_catalog(catalog[["code"]])
+
+
+def test_limit_of_values_at_one_site_stops_all_writes(client: Client) -> None:
+    def insert_cashiers(sites: list[str], day: int, numbers: range) -> None:
+        rows = [(site, number, "tea", f"c{number}") for site in sites for number in numbers]
+        client.insert_receipts(
+            pd.DataFrame(rows, columns=["store", "receipt", "item", "cashier"]),
+            site_column="store",
+            basket_column="receipt",
+            item_column="item",
+            tag_column="cashier",
+            date=datetime.date(2026, 3, day),
+        )
+
+    insert_cashiers(["site-001"], 1, range(100))
+    with pytest.raises(InvalidInputError, match="exceeds the limit"):
+        insert_cashiers(["site-000", "site-001"], 2, range(100, 150))
+    assert client.list_partitions("site-000") == []

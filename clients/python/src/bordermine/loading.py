@@ -4,7 +4,7 @@ import datetime
 import json
 import logging
 import re
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any, Unpack
@@ -14,13 +14,13 @@ import pandas as pd
 from bordermine.baskets import Baskets, read_baskets
 from bordermine.cells import ItemFormatting, NullValues
 from bordermine.concurrency import run_sequences
-from bordermine.dates import Date, DayRule, parse_date, parse_day_start, parse_time_zone
+from bordermine.dates import Date, parse_date, parse_day_start
+from bordermine.day_rules import SiteDayRules
 from bordermine.errors import (
     InvalidInputError,
     PartialInsertError,
     UnavailableError,
     convert_errors,
-    convert_reply_errors,
     create_input_error,
 )
 from bordermine.fences import send_write
@@ -28,6 +28,7 @@ from bordermine.ids import BasketColumns
 from bordermine.loads import (
     CHECK_RETRY_SECONDS,
     Parameters,
+    SiteLoad,
     drop_unset,
     encode_batches,
     format_batch_path,
@@ -99,14 +100,14 @@ class LoadingClient:
                 "time_zone and day_start apply only to time_column; date_column is never shifted"
             )
         bounds = _parse_bounds(date, from_date, to_date)
-        fetch_day_rules = partial(self._fetch_day_rules, time_zone, parse_day_start(day_start))
+        day_rules = SiteDayRules(self._get_site, time_zone, parse_day_start(day_start))
         table = read_receipts(
             frame,
             basket_column,
             item_column,
             options,
             self._sites,
-            fetch_day_rules,
+            day_rules.fetch_rules,
             has_single_date=len(set(bounds.values())) == 1,
         )
         parameters = {
@@ -121,7 +122,7 @@ class LoadingClient:
             parameters["datedBy"] = "time"
         elif options.get("date_column") is not None:
             parameters["datedBy"] = "date"
-        return self._load_table(table, options.get("site"), bounds, parameters, batch_id)
+        return self._load_table(table, options.get("site"), bounds, parameters, batch_id, day_rules)
 
     @convert_errors()
     def insert_baskets(
@@ -270,23 +271,6 @@ class LoadingClient:
             raise InvalidInputError("NOT_FOUND", f"the cluster has no site {site!r}")
         return self._sites[site]
 
-    def _fetch_day_rules(
-        self, time_zone: str | None, day_start: datetime.time | None, sites: Collection[str]
-    ) -> dict[str, DayRule]:
-        """Return each site's rule, in which the arguments take precedence."""
-
-        def fetch_rule(site: str) -> tuple[str, DayRule]:
-            if time_zone and day_start is not None:
-                return site, DayRule(parse_time_zone(time_zone), day_start)
-            stored = self._get_site(site).fetch_json("GET", f"/v1/sites/{site}/day-rule")
-            with convert_reply_errors():
-                stored_zone = stored.get("timeZone")
-                stored_start = datetime.time.fromisoformat(stored["dayStart"])
-            start = day_start or (None if stored_start == datetime.time() else stored_start)
-            return site, DayRule(parse_time_zone(time_zone or stored_zone), start)
-
-        return dict(run_sequences([[partial(fetch_rule, site)] for site in sites]))
-
     def _load_table(
         self,
         table: Table,
@@ -294,6 +278,7 @@ class LoadingClient:
         bounds: Mapping[str, datetime.date],
         parameters: Parameters,
         batch_id: str | None,
+        day_rules: SiteDayRules | None = None,
     ) -> list[WriteReply]:
         if parameters["source"] is not None and (
             batch_id is not None or parameters["operation"] == "overwrite"
@@ -326,7 +311,14 @@ class LoadingClient:
             load.site: [partial(load.write_batch, batch) for batch in load.batches]
             for load in loads
         }
-        return _run_writes([load.check_keys for load in loads], writes)
+        checks = []
+        for load in loads:
+            if day_rules is not None and load.site in day_rules.assumed_rules:
+                first_write = writes[load.site][0]
+                writes[load.site][0] = partial(_write_late_site, day_rules, load, first_write)
+            else:
+                checks.append(load.check_keys)
+        return _run_writes(checks, writes)
 
     def _change_sites(
         self, only_site: str | None, method: str, resource: str, parameters: Parameters
@@ -351,6 +343,15 @@ class LoadingClient:
         sites = sorted(self._sites) if only_site is None else [only_site]
         checks = [partial(send_request, site, True) for site in sites]
         return dict(_run_writes(checks, {s: [partial(send_request, s, False)] for s in sites}))
+
+
+def _write_late_site(
+    day_rules: SiteDayRules, load: SiteLoad, first_write: Callable[[], WriteReply]
+) -> WriteReply:
+    """Check a site that was unreachable while the frame was read, before its first write."""
+    day_rules.verify_rule(load.site)
+    load.check_keys()
+    return first_write()
 
 
 def _parse_bounds(

@@ -20,6 +20,8 @@ from bordermine.transport import NodeGroup
 _BATCH_BYTES = 4 << 20
 # A site that is down delays the other sites' writes by this long.
 CHECK_RETRY_SECONDS = 5.0
+# A healthy node may need longer to compare a large batch.
+_DRY_RUN_TIMEOUT_SECONDS = 60.0
 
 Operation = Literal["insert", "upsert", "create", "append", "overwrite"]
 Parameters = Mapping[str, Any]
@@ -64,7 +66,12 @@ class SiteLoad:
                 flags = {"dryRun": True} | (
                     {"stage": True, "parts": None} if compares_hashes else {}
                 )
-                reply = self._send_batch(batch, flags, retry_seconds=CHECK_RETRY_SECONDS)
+                reply = self._send_batch(
+                    batch,
+                    flags,
+                    retry_seconds=CHECK_RETRY_SECONDS,
+                    read_timeout=_DRY_RUN_TIMEOUT_SECONDS,
+                )
                 hashes[batch.date] += int(reply["contentHash"], 16) if compares_hashes else 0
         if compares_hashes and compared:
             for date, content_hash in hashes.items():
@@ -77,12 +84,19 @@ class SiteLoad:
     def _find_compared_dates(
         self, entries: Mapping[datetime.date | None, Any]
     ) -> set[datetime.date | None]:
+        tag_values: dict[str, set[str]] = {}
+        for basket in chain.from_iterable(self.partitions.values()):
+            for name, value in basket.tags.items() if basket.tags else ():
+                tag_values.setdefault(name, set()).add(value)
         reply = send_request(
             self.nodes,
             "POST",
             f"/v1/sites/{self.site}/loads/check",
             self.parameters,
-            json={"partitions": list(entries.values())},
+            json={
+                "partitions": list(entries.values()),
+                "tags": {name: sorted(values) for name, values in tag_values.items()},
+            },
             retry_seconds=CHECK_RETRY_SECONDS,
         )
         with convert_reply_errors():

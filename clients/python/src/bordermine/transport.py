@@ -76,18 +76,22 @@ class NodeGroup:
         method: str,
         path: str,
         *,
-        read_timeout: float = _INITIAL_READ_TIMEOUT_SECONDS,
+        read_timeout: float | None = None,
         retry_seconds: float | None = None,
         **arguments: Any,
     ) -> bytes:
-        """Return the response body. ``arguments`` are those of ``httpx.Client.build_request``."""
+        """Return the response body. ``arguments`` are those of ``httpx.Client.build_request``.
+
+        With ``retry_seconds``, a silent node is left after one health check.
+        """
+        read_timeout = read_timeout or retry_seconds or _INITIAL_READ_TIMEOUT_SECONDS
         (body,) = self.stream_values(
             method,
             path,
             lambda: arguments,
             lambda reply: [reply.read()],
             read_timeout,
-            check_health=read_timeout > _INITIAL_READ_TIMEOUT_SECONDS,
+            check_health=read_timeout > _INITIAL_READ_TIMEOUT_SECONDS or retry_seconds is not None,
             retry_seconds=retry_seconds,
         )
         return body
@@ -109,12 +113,14 @@ class NodeGroup:
         """Yield from ``read_response``. Both callbacks are called again for each attempt.
 
         With ``check_health``, the whole body is read first, and an attempt fails as soon as its
-        node does not answer a health check. ``retry_seconds`` shortens the group's retry time.
+        node does not answer a health check. ``retry_seconds`` shortens the group's retry time,
+        which then starts at once, and keeps the timeouts from growing.
         """
         if not self._urls:
             raise create_input_error("query_urls is empty")
         failure_count = 0
         deadline = 0.0
+        max_deadline = time.monotonic() + (retry_seconds or math.inf)
         health_timeout = _INITIAL_HEALTH_TIMEOUT_SECONDS if check_health else None
         url_index = self._preferred_index
         headers: dict[str, str] = {}
@@ -158,12 +164,12 @@ class NodeGroup:
                     url_index, delay = self._urls.index(cause.successor), 0
                     # The successor then reports that node's results as expired at once.
                     headers = {"X-Silent-Node": cause.url.netloc.decode()}
-                elif isinstance(error, httpx.ReadTimeout):
+                elif isinstance(error, httpx.ReadTimeout) and retry_seconds is None:
                     read_timeout *= 2
                     health_timeout = health_timeout and 2 * health_timeout
                 failure = UnavailableError("UNAVAILABLE", f"{method} {url} failed: {error!r}")
             if failure_count == 0:
-                deadline = time.monotonic() + min(self.retry_seconds, retry_seconds or math.inf)
+                deadline = min(time.monotonic() + self.retry_seconds, max_deadline)
             failure_count += 1
             remaining_seconds = max(0.0, deadline - time.monotonic())
             if remaining_seconds == 0 and failure_count >= len(self._urls):

@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -13,6 +14,7 @@ public final class Load {
 
   private final Operation operation;
   private final Map<String, Object> options;
+  private final Map<String, Set<String>> tagValues;
 
   /** The requests of one load do not make each other's fences stale. */
   private final long loadId;
@@ -31,14 +33,20 @@ public final class Load {
     OVERWRITE
   }
 
-  private Load(Operation operation, Map<String, Object> options, long loadId) {
+  private Load(
+      Operation operation,
+      Map<String, Object> options,
+      Map<String, Set<String>> tagValues,
+      long loadId) {
+    this.tagValues = tagValues;
     this.loadId = loadId;
     this.operation = operation;
     this.options = options;
   }
 
   public static Load of(Operation operation) {
-    return new Load(operation, Map.of(), ThreadLocalRandom.current().nextLong(1, MAX_LOAD_ID));
+    return new Load(
+        operation, Map.of(), Map.of(), ThreadLocalRandom.current().nextLong(1, MAX_LOAD_ID));
   }
 
   public Operation getOperation() {
@@ -46,7 +54,7 @@ public final class Load {
   }
 
   public Load withOperation(Operation newOperation) {
-    return new Load(newOperation, options, loadId);
+    return new Load(newOperation, options, tagValues, loadId);
   }
 
   /** Names the values of each id in their order, as {@code name} or {@code name:type}. */
@@ -120,6 +128,17 @@ public final class Load {
     return withOption("reinstate", true);
   }
 
+  /** States the values of each tag, so that {@link SiteLoader#checkLoad} checks their limits. */
+  public Load withTagValues(Map<String, Set<String>> valuesByName) {
+    Map<String, Set<String>> copy = new TreeMap<>();
+    valuesByName.forEach((name, values) -> copy.put(name, Set.copyOf(values)));
+    return new Load(operation, options, copy, loadId);
+  }
+
+  Map<String, Set<String>> getTagValues() {
+    return tagValues;
+  }
+
   long getLoadId() {
     return loadId;
   }
@@ -134,6 +153,6 @@ public final class Load {
   private Load withOption(String name, Object value) {
     Map<String, Object> changed = new TreeMap<>(options);
     changed.put(name, value);
-    return new Load(operation, changed, loadId);
+    return new Load(operation, changed, tagValues, loadId);
   }
 }

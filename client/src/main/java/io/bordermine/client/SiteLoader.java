@@ -29,7 +29,11 @@ public final class SiteLoader {
   public List<LoadAction> checkLoad(Load load, List<PartitionInput> inputs) {
     RequestBody body =
         RequestBody.ofJson(
-            Map.of("partitions", inputs.stream().map(SiteLoader::formatInput).toList()));
+            Map.of(
+                "partitions",
+                inputs.stream().map(SiteLoader::formatInput).toList(),
+                "tags",
+                load.getTagValues()));
     return writes
         .sendRequest("POST", "/loads/check", load.createParameters(), body, JsonNode.class)
         .path("partitions")

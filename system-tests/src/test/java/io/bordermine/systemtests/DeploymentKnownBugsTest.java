@@ -14,10 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -96,28 +93,5 @@ final class DeploymentKnownBugsTest {
     runCommand("cluster|retire-site|closed").assertSuccess();
     String laterList = Files.readString(revocations);
     expectFailure("S709", () -> assertFalse(earlierList.equals(laterList), "nothing is revoked"));
-  }
-
-  @Test
-  void limitOfTagValuesRefusesALoadBeforeAnyWrite() throws Exception {
-    LocalDate date = today.minusDays(10);
-    loadTags(createRows("south", date, 0, 100)).assertSuccess();
-    LocalDate next = date.plusDays(1);
-    loadTags(createRows("north", next, 100, 150) + createRows("south", next, 100, 150))
-        .assertFailure(2, "cashier");
-    List<?> batches = administrator.listBatches("north", Map.of("fromDate", next, "toDate", next));
-    expectFailure("O714", () -> assertEquals(0, batches.size(), "batches at north"));
-  }
-
-  private static String createRows(String site, LocalDate date, int firstId, int endId) {
-    return IntStream.range(firstId, endId)
-        .mapToObj(id -> "%s,%s,%d,tea,c%<d\n".formatted(site, date, id))
-        .collect(Collectors.joining());
-  }
-
-  private Commands.Result loadTags(String rows) throws Exception {
-    Path file = Files.createTempFile(directory, "sales", ".csv");
-    Files.writeString(file, "store,date,receipt,item,cashier\n" + rows);
-    return runCommand("ingest|" + file + "|--tag-column=cashier");
   }
 }

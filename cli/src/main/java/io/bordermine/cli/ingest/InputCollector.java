@@ -3,6 +3,8 @@ package io.bordermine.cli.ingest;
 import static java.util.Objects.requireNonNullElse;
 
 import io.bordermine.core.Validation;
+import io.bordermine.counting.BasketTags;
+import io.bordermine.formats.BasketChunk;
 import io.bordermine.formats.EmptyReceipt;
 import io.bordermine.formats.IdField;
 import io.bordermine.formats.LoadRules;
@@ -13,8 +15,10 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,7 @@ final class InputCollector {
           Comparator.comparing(Key::site)
               .thenComparing(Key::date, Comparator.nullsFirst(Comparator.naturalOrder())));
   private final Map<Key, Long> returnCounts = new HashMap<>();
+  private final Map<String, Map<String, Set<String>>> tagValuesBySite = new HashMap<>();
   private @Nullable Path firstPath;
   private boolean hasFileDates;
   private List<String> idFields = List.of();
@@ -48,10 +53,7 @@ final class InputCollector {
 
   void readTable(BasketReader reader, LoadRules rules) {
     int firstBasket = spool.getBasketCount();
-    reader.readChunks(
-        rules,
-        chunk -> addBaskets(chunk.site(), chunk.date(), () -> spool.addChunk(chunk)),
-        this::addEmptyReceipt);
+    reader.readChunks(rules, this::addChunk, this::addEmptyReceipt);
     // An empty file fits any table.
     if (keepsIds && (spool.getBasketCount() > firstBasket || !reader.getIdFields().isEmpty())) {
       checkIdFields(reader);
@@ -78,6 +80,22 @@ final class InputCollector {
     return basketsByKey.entrySet().stream()
         .map(entry -> new Partition(entry.getKey().site, entry.getKey().date, entry.getValue()))
         .toList();
+  }
+
+  /** Returns the values of each tag. With {@code --spread}, any site may get all. */
+  Map<String, Set<String>> getTagValues(String site) {
+    return tagValuesBySite.getOrDefault(options.spread ? "" : site, Map.of());
+  }
+
+  private void addChunk(BasketChunk chunk) {
+    addBaskets(chunk.site(), chunk.date(), () -> spool.addChunk(chunk));
+    for (BasketTags.Column tag : chunk.baskets().tags().columns()) {
+      tagValuesBySite
+          .computeIfAbsent(
+              options.spread ? "" : siteSelector.selectSite(chunk.site()), _ -> new HashMap<>())
+          .computeIfAbsent(tag.name(), _ -> new HashSet<>())
+          .addAll(tag.values());
+    }
   }
 
   private void addEmptyReceipt(EmptyReceipt receipt) {

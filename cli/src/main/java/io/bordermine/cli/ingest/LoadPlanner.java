@@ -54,8 +54,10 @@ record LoadPlanner(
     SortedMap<String, SiteLoad> loads = new TreeMap<>();
     if (!partitions.isEmpty()) {
       Load load = createLoad(input.getIdFields(), partitions, partitionsBySite.keySet());
-      partitionsBySite.forEach(
-          (site, sitePartitions) -> loads.put(site, createSiteLoad(load, site, sitePartitions)));
+      partitionsBySite.forEach((site, sitePartitions) ->
+          loads.put(
+              site,
+              createSiteLoad(load.withTagValues(input.getTagValues(site)), site, sitePartitions)));
     }
     addCounts(loads, Outcome.PRESENT, repeatCounts);
     addCounts(loads, Outcome.RETURNED, input.getReturnCounts());

@@ -6,6 +6,8 @@ import io.bordermine.core.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +50,28 @@ final class SeveralSitesTest extends CommandFixture {
     restartWithWindow();
     writeFile("x.csv", TWO_SITES + "b,2099-03-01,1,egg\n");
     assertRefused("OUTSIDE_WINDOW", "ingest x.csv" + option);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --separate-tables"})
+  void limitOfTagValuesAtOneSiteStopsAllWrites(String option) throws IOException {
+    String header = "site,date,receipt,item,cashier\n";
+    String command = " --tag-column=cashier" + option;
+    writeFile("first.csv", header + formatCashiers("b,2024-03-01", 0, 100));
+    runCommand("ingest first.csv" + command);
+    String rows = header + formatCashiers("a,2024-03-02", 100, 150);
+    writeFile("second.csv", rows + formatCashiers("b,2024-03-02", 100, 129));
+    assertFails("'cashier' exceeds the limit", "ingest second.csv" + command);
+    assertEquals(100, sites.readBaskets().size());
+    // The values of one site do not count at another.
+    writeFile("third.csv", rows + formatCashiers("b,2024-03-02", 90, 128));
+    assertOutput("total: 88 baskets inserted", "ingest third.csv" + command);
+  }
+
+  private static String formatCashiers(String partition, int firstId, int endId) {
+    return IntStream.range(firstId, endId)
+        .mapToObj(id -> "%s,%d,tea,c%<d\n".formatted(partition, id))
+        .collect(Collectors.joining());
   }
 
   /** O128. */

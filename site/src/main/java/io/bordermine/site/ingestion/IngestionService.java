@@ -180,10 +180,13 @@ public final class IngestionService {
 
   /** Fails with the refusal that a load would get, or returns its action for each epoch day. */
   public CompletableFuture<Map<Integer, LoadAction>> checkLoad(
-      Load load, NavigableMap<Integer, Content> inputs, WriteConditions conditions) {
+      Load load,
+      NavigableMap<Integer, Content> inputs,
+      Map<String, List<String>> tagValues,
+      WriteConditions conditions) {
     return log.submitCommand(
         () -> checkWindow(load, inputs.keySet()),
-        planner -> planner.checkLoad(load, inputs, conditions));
+        planner -> planner.checkLoad(load, inputs, tagValues, conditions));
   }
 
   /** Runs {@code command} in log order, and replies once all that it has seen is committed. */

@@ -7,6 +7,7 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SourceNames;
 import io.bordermine.core.Validation;
+import io.bordermine.core.plan.TagRules;
 import io.bordermine.server.JsonExchange;
 import io.bordermine.site.partitions.Adoption;
 import io.bordermine.site.partitions.Content;
@@ -41,6 +42,8 @@ final class PartitionHandlers {
 
   private final BatchReader bodies;
 
+  private record CheckBody(List<Input> inputs, Map<String, List<String>> tagValues) {}
+
   private record Input(int epochDay, Content content) {}
 
   private record ActionEntry(@Nullable LocalDate date, String action) {}
@@ -54,8 +57,9 @@ final class PartitionHandlers {
   CompletableFuture<?> checkLoad(IngestionService site, JsonExchange exchange)
       throws InterruptedException {
     Load load = WriteParameters.parseLoad(exchange.getQueryParameters());
-    List<Input> inputs =
-        bodies.processContent(BatchReader.Body.of(exchange), PartitionHandlers::parseInputs);
+    CheckBody body =
+        bodies.processContent(BatchReader.Body.of(exchange), PartitionHandlers::parseCheckBody);
+    List<Input> inputs = body.inputs;
     NavigableMap<Integer, Content> contents = new TreeMap<>();
     inputs.forEach(input -> contents.put(input.epochDay, input.content));
     Validation.checkArgument(contents.size() == inputs.size(), "partitions has a date twice");
@@ -63,7 +67,10 @@ final class PartitionHandlers {
         load.operation() != Load.Operation.CLAIM,
         "check a claim with the operation create or append");
     return site.checkLoad(
-            load, contents, WriteParameters.parseConditions(exchange.getQueryParameters()))
+            load,
+            contents,
+            body.tagValues,
+            WriteParameters.parseConditions(exchange.getQueryParameters()))
         .thenApply(actions ->
             Map.of(
                 "partitions",
@@ -183,19 +190,38 @@ final class PartitionHandlers {
     return DayRange.of(parameters.parseDate("fromDate"), parameters.parseDate("toDate"));
   }
 
-  private static List<Input> parseInputs(byte[] body) {
+  private static CheckBody parseCheckBody(byte[] body) {
     if (body.length > MAX_CHECK_BYTES) {
       throw new BordermineException(
           ErrorCode.LIMIT_EXCEEDED,
           "the body has %d bytes, above the limit of %d".formatted(body.length, MAX_CHECK_BYTES));
     }
     try {
-      JsonNode partitions = JsonMapper.shared().readTree(body).path("partitions");
+      JsonNode root = JsonMapper.shared().readTree(body);
+      JsonNode partitions = root.path("partitions");
       Validation.checkArgument(partitions.isArray(), "the body needs the array partitions");
-      return partitions.valueStream().map(PartitionHandlers::parseInput).toList();
+      return new CheckBody(
+          partitions.valueStream().map(PartitionHandlers::parseInput).toList(),
+          parseTagValues(root.path("tags")));
     } catch (JacksonException e) {
       throw Validation.createError("the body is not valid JSON with the array partitions");
     }
+  }
+
+  private static Map<String, List<String>> parseTagValues(JsonNode tags) {
+    Validation.checkArgument(
+        tags.isMissingNode()
+            || (tags.isObject()
+                && tags.valueStream()
+                    .allMatch(values ->
+                        values.isArray() && values.valueStream().allMatch(JsonNode::isString))),
+        "tags must be an object with an array of strings for each tag");
+    Map<String, List<String>> valuesByName = new TreeMap<>();
+    for (Map.Entry<String, JsonNode> tag : tags.properties()) {
+      TagRules.checkCounts(TagRules.checkName(tag.getKey()), tags.size(), tag.getValue().size());
+      valuesByName.put(tag.getKey(), tag.getValue().valueStream().map(JsonNode::asString).toList());
+    }
+    return valuesByName;
   }
 
   private static Input parseInput(JsonNode entry) {

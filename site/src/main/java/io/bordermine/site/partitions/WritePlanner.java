@@ -189,7 +189,11 @@ public final class WritePlanner {
 
   /** Throws the refusal of a load with {@code inputs}, or returns the action for each epoch day. */
   public Map<Integer, LoadAction> checkLoad(
-      Load load, NavigableMap<Integer, Content> inputs, WriteConditions conditions) {
+      Load load,
+      NavigableMap<Integer, Content> inputs,
+      Map<String, List<String>> tagValues,
+      WriteConditions conditions) {
+    TagLimits.admitValues(log, RecordHeader.UNDATED, tagValues);
     var rules = new LoadRules(log, load);
     rules.resolveDayRule();
     Map<Integer, LoadAction> actions = rules.decideInputs(inputs);

@@ -132,6 +132,7 @@ final class LoadingSite {
         .checkLoad(
             WriteParameters.parseLoad(parseQuery(query)),
             new TreeMap<>(Map.of(DayRange.toEpochDay(LocalDate.parse(date)), input)),
+            Map.of(),
             WriteParameters.parseConditions(parseQuery(query)));
   }
 
