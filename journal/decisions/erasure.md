@@ -34,7 +34,7 @@ A void takes a receipt out of the counts, but its items stay in the log, an over
 - A load without ids, or with another date or other id fields, cannot be recognized. Baskets without ids cannot be erased.
 - An id of several values that was stored without field names is recognized in a load with names only while its date has an adoption. Otherwise `3,5` may be till 3's receipt 5 or till 5's receipt 3, and the site's bytes are equal in both cases.
   Skipping both would drop another customer's sale for good, so the load [is refused](../bugs/loading/l526-receipt-keys.md) until a second `erase` with the names decides.
-- A receipt that only another node's expired payload holds is reported as absent.
+- A receipt that only another node's expired payload holds is reported as absent, but [removed](../bugs/security/s1202-batch-that-only-a-peer-holds.md). Its id is not kept out of later loads.
 - Deleting a file does not overwrite its blocks. Counts at the coordinators (the reply log has the difference across the erasure), saved results and earlier backups are not changed, and `restore-site` from an earlier backup undoes the erasure.
 
 ## Evidence

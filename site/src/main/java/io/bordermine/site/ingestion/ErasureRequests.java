@@ -9,6 +9,7 @@ import io.bordermine.site.replication.ReplicatedLog;
 import io.bordermine.site.replication.WriteRequest;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,14 @@ public final class ErasureRequests {
     return search
         .thenCompose(found -> {
           checkSingleDate(request, listDates(found));
-          return applyPlans(List.copyOf(found.keySet()), false, request.fence);
+          // An erasure drops the expired payloads, in which the id has yet to be found again.
+          return applyPlans(
+              found.entrySet().stream()
+                  .sorted(Comparator.comparing(entry -> !entry.getValue().found()))
+                  .map(Map.Entry::getKey)
+                  .toList(),
+              false,
+              request.fence);
         })
         .thenCompose(results ->
             log.confirmErasures()
@@ -82,7 +90,7 @@ public final class ErasureRequests {
 
   /**
    * Runs one command for each date, so that other writes run in between. Returns the results that
-   * have the id or a similar one.
+   * have the id or a similar one, or may have it at another node.
    */
   private CompletableFuture<Map<ErasurePlan, ErasurePlan.Result>> applyPlans(
       List<ErasurePlan> plans, boolean dryRun, @Nullable Fence fence) {
@@ -94,7 +102,9 @@ public final class ErasureRequests {
           previous.thenCompose(_ ->
               log.submitCommand(() -> {}, planner -> planner.eraseReceipt(plan, dryRun, fence))
                   .thenAccept(result -> {
-                    if (result.found() || !result.similarIds().isEmpty()) {
+                    if (result.found()
+                        || !result.similarIds().isEmpty()
+                        || result.hasUnsearchedBatch()) {
                       results.put(plan, result);
                     }
                   }));

@@ -46,8 +46,10 @@ public final class ErasurePlan {
    *
    * @param removedCount the baskets that have left the window
    * @param similarIds those that remain and may name the same receipt, each with its date
+   * @param hasUnsearchedBatch whether other nodes may hold an expired payload that this one lacks
    */
-  public record Result(boolean found, int removedCount, List<String> similarIds) {}
+  public record Result(
+      boolean found, int removedCount, List<String> similarIds, boolean hasUnsearchedBatch) {}
 
   /** A stored basket. */
   private record Match(
@@ -117,7 +119,23 @@ public final class ErasurePlan {
       removedCount += eraseBaskets(log, matches.exact.subList(start, end), dryRun);
     }
     boolean found = !matches.exact.isEmpty() || nameErasedId(log, dryRun);
-    return new Result(found, removedCount, similarIds);
+    boolean hasUnsearchedBatch = hasUnsearchedBatch(log.index);
+    if (hasUnsearchedBatch && !isNew && !dryRun) {
+      log.flushRecords();
+      // It makes every node drop its expired payloads. An id that may be mistyped is not kept out.
+      log.addErasure(epochDay, Erasure.getDefaultInstance(), List.of());
+    }
+    return new Result(found, removedCount, similarIds, hasUnsearchedBatch);
+  }
+
+  private boolean hasUnsearchedBatch(LogIndex index) {
+    long lastErasure = index.findLastErasure();
+    return storedInserts.stream()
+        .anyMatch(sequence ->
+            index.findHeader(sequence).isPresent()
+                && !index.hasPayload(sequence)
+                && index.isExpiredAt(sequence, Long.MAX_VALUE)
+                && !index.isExpiredAt(sequence, lastErasure));
   }
 
   /** Returns whether the id gives field names to one that was erased without them. */

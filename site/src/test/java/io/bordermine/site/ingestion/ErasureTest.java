@@ -381,6 +381,33 @@ class ErasureTest {
   }
 
   @Test
+  void receiptThatOnlyTheReplicaStillHoldsIsRemovedButNotKeptOut() throws IOException {
+    site = new SimulatedSite(1, 0);
+    site.logSettings = new LogSettings(4096, 1024, 0);
+    site.primary.start();
+    site.logSettings = SimulatedSite.SMALL_LOG.withExpiryHold(Duration.ofDays(1));
+    site.replica.start();
+    site.waitUntilWritable();
+    loader = new LoadingSite(site);
+    loader.writeBatch("first?date=2026-03-02", "7=secret");
+    site.expireBatch("first");
+    for (int index = 0; site.primary.getLog().getIndex().hasPayload(1); index++) {
+      site.insertBatch("later-" + index);
+      site.expireBatch("later-" + index);
+      site.runSeconds(3);
+      assertTrue(index < 500);
+    }
+    assertTrue(StoredItems.readItems(site.replica.disk).contains("secret"));
+
+    loader.assertFails("has no receipt", submitErasure("7", false));
+    assertFalse(StoredItems.readItems(site.replica.disk).contains("secret"));
+    long sequence = loader.getSequence();
+    loader.assertFails("has no receipt", submitErasure("7", false));
+    assertEquals(sequence, loader.getSequence());
+    assertEquals("inserted 1", loader.writeBatch(INSERT, "7=tea"));
+  }
+
+  @Test
   void erasureOutlivesTheRecordsAroundIt() throws IOException {
     site =
         SimulatedSite.startPair(1, 0, new LogSettings(4096, 1024, 2048, Duration.ofSeconds(10), 4));
