@@ -12,8 +12,11 @@
 
 **Tests.** `PartitionedLeaderTest` and `ResultLifetimeTest.successorRedirectsToASilentOwnerThatServesTls`.
 
-## Open: the peer cannot reach the query URL either
+## Limit: the peer cannot reach the query URL either
 
 It then observes the same as after a power loss of the owner, so no reply is right in both cases. A redirect or 503 would keep every client from repeating its query after a power loss. Copying each
 result to the peers before its answer would add a transfer of up to 5 million rows to each query. The owner still serves the result, and a client that gets 410 repeats its query.
 `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` is expected to fail.
+
+A redirect that only `X-Silent-Node` lifts was also considered. It keeps the promise here, but after each power loss it sends every client without that header, such as `curl`, to a dead host.
+The 410 is the safe default: it gives no wrong rows, and names its remedy. docs/guarantees.md states the limit.

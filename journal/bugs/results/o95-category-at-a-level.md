@@ -11,7 +11,9 @@
 **A fault of the first version**, from its independent test. A saved view with such a category was refused too. A level's saved result now uses the matches that are stored with its view.
 
 **A new filter on a saved result** still got the 400, because the result stored only the level's values. Its header now has the categories too, in the unreleased version 3. The current catalog's categories were
-rejected: one that is created after the save would be accepted, and silently match nothing. So a result that 0.3.0 saved knows only its values' categories, until the query is repeated and saved again.
+rejected: one that is created after the save would be accepted, and silently match nothing.
+
+**A result that 0.3.0 saved** has no such list. It accepts a category of the current catalog if that has none of the result's values now either, so that matching nothing is right for both catalogs. Any other is still refused.
 
 **Cost.** The names of the categories in each saved result of a level. **Tests.** `ItemCatalogTest`, `ResultLabelsTest.savedResultOfALevelKeepsACategoryWithoutValues` and `ResultLabelsTest.savedViewOfALevelKeepsACategoryWithoutValues`.
-Expected to fail: `ResultLabelsTest.version2ResultOfALevelKeepsACategoryWithoutValues`.
+`ResultLabelsTest.version2ResultOfALevelKeepsACategoryWithoutValues` asserted the 400 before.

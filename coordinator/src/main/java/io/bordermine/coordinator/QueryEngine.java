@@ -354,5 +354,10 @@ public interface QueryEngine {
         List<String> unreachableSites) {
       this(cut, membership, countsBySite, laggingSites, unreachableSites, List.of(), Map.of());
     }
+
+    public ItemsetCounts withSums(List<CountGroup> newGroups, Map<String, long[]> newMeasures) {
+      return new ItemsetCounts(
+          cut, membership, countsBySite, laggingSites, unreachableSites, newGroups, newMeasures);
+    }
   }
 }

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param current whether the site has confirmed this for the request
  */
 public record SiteWindow(long basketCount, @Nullable DateCounts dates, boolean current) {
+  /** Returns whether the site may have baskets that {@code dates} lacks. */
+  public boolean hasUnknownDates() {
+    return !current && (dates == null || dates.position().getBasketCount() != basketCount);
+  }
+
   /** The baskets at {@code position} of each epoch day that has any. */
   public record DateCounts(SitePosition position, Map<Integer, Long> countsByDay, TagCounts tags) {
     public DateCounts(SitePosition position, Map<Integer, Long> countsByDay) {

@@ -1,20 +1,13 @@
 package io.bordermine.systemtests;
 
 import static io.bordermine.systemtests.KnownBugs.expectFailure;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.client.BordermineClient;
-import io.bordermine.client.RequestBody;
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -52,38 +45,6 @@ final class DeploymentKnownBugsTest {
 
   private Commands.Result runCommand(String arguments) throws Exception {
     return Commands.runWithAdministratorToken(directory, arguments);
-  }
-
-  private void insertBaskets(String site, LocalDate date, int count) {
-    administrator.insertBatch(
-        site, "of-" + date, date, RequestBody.ofText("tea\n".repeat(count).getBytes(UTF_8)));
-  }
-
-  private static boolean isDenied(Runnable request) {
-    try {
-      request.run();
-      return false;
-    } catch (BordermineException e) {
-      assertEquals(ErrorCode.PERMISSION_DENIED, e.getCode(), e::toString);
-      return true;
-    }
-  }
-
-  @Test
-  void raisedMinDisclosedCountHidesASavedScope() throws Exception {
-    LocalDate date = today.minusDays(3);
-    insertBaskets("north", date, 50);
-    insertBaskets("south", date, 50);
-    insertBaskets("south", date.plusDays(1), 6);
-    Map<String, ?> query =
-        Map.of("minCount", 20, "allowLag", "none", "scope", Map.of("toDate", date.toString()));
-    administrator.saveResult("day", administrator.runQuery(query, _ -> {}).resultId(), false);
-    runCommand("cluster|settings|--min-disclosed-count=20").assertSuccess();
-    try (var analyst = SecurityTest.createClient(directory, "analyst")) {
-      assertTrue(isDenied(() -> analyst.runQuery(query, _ -> {})));
-      boolean denied = isDenied(() -> analyst.getSavedResults().getEntry("day"));
-      expectFailure("S701", () -> assertTrue(denied, "the saved result is readable"));
-    }
   }
 
   @Test

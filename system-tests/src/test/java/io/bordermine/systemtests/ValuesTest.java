@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
@@ -321,11 +320,33 @@ final class ValuesTest {
   @Test
   void savedResultGainsValuesFromItsRetainedSource() throws Exception {
     String resultId = runQuery(Map.of("allowLag", "none")).resultId();
-    administrator.saveResult("extended", resultId, false, Map.of());
-    assertRefused(
-        ErrorCode.INVALID_ARGUMENT,
-        () -> administrator.saveResult("extended", resultId, false, Map.of("values", true)));
-    abort("known bug O717: a saved result cannot gain values under its name");
+    Map<String, Object> view = new HashMap<>(Map.of("includeCategory", List.of("tea")));
+    String savedId =
+        administrator.saveResult("extended", resultId, false, view).path("resultId").asString();
+    Map<String, ?> parameters = Map.of("values", true, "includeCategory", "tea");
+    List<JsonNode> expected = downloadRows(administrator, resultId, parameters);
+    Path swapped =
+        Files.writeString(
+            directory.resolve("swapped.csv"), "code,category\nitem0,jam\nitem1,jam\nitem2,tea\n");
+    runCommand("catalog|" + swapped).assertSuccess();
+    try {
+      view.put("values", true);
+      administrator.saveResult("extended", resultId, false, view);
+      assertEquals(expected, downloadRows(administrator, savedId, parameters));
+
+      view.remove("values");
+      view.putAll(Map.of("type", "rules", "adjustedLift", true));
+      administrator.saveResult("extended", resultId, false, view);
+      assertEquals(expected, downloadRows(administrator, savedId, parameters));
+      assertFalse(
+          downloadRows(
+                  administrator,
+                  savedId + "/rules",
+                  Map.of("adjustedLift", true, "includeCategory", "tea", "minConfidence", 0))
+              .isEmpty());
+    } finally {
+      runCommand("catalog|" + directory.resolve("catalog.csv")).assertSuccess();
+    }
   }
 
   private static void assertRefused(ErrorCode expected, Executable request) {

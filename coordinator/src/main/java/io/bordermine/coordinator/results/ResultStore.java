@@ -79,10 +79,10 @@ public final class ResultStore implements AutoCloseable {
     long cachedBytes;
 
     /** Where a save must check the scopes of the result. */
-    final List<Result.SiteSubsets> uncheckedScopes = new ArrayList<>();
+    final List<UncheckedScope> uncheckedScopes = new ArrayList<>();
 
-    /** Whether the result is an {@link Answer#unmasked unmasked} answer. */
-    volatile boolean unmasked;
+    /** Analysts may not read the result at a higher {@code minDisclosedCount}. */
+    volatile long maxDisclosedCount = Long.MAX_VALUE;
 
     /** Where the sites have the baskets of an answer. */
     volatile Result.@Nullable SiteSubsets baskets;
@@ -112,7 +112,9 @@ public final class ResultStore implements AutoCloseable {
           : (long) RESULT_OVERHEAD_BYTES
               + description.length()
               + BYTES_PER_POSITION
-                  * Stream.concat(uncheckedScopes.stream(), Stream.ofNullable(baskets))
+                  * Stream.concat(
+                          uncheckedScopes.stream().map(UncheckedScope::baskets),
+                          Stream.ofNullable(baskets))
                       .mapToLong(scope -> scope.sites().size())
                       .sum();
     }
@@ -121,6 +123,9 @@ public final class ResultStore implements AutoCloseable {
       return cachedBytes > 0 ? 0 : result.view().estimateByteCount();
     }
   }
+
+  /** The baskets of a result, and the {@link Answer#partialSites} of its counts. */
+  public record UncheckedScope(Result.SiteSubsets baskets, Set<String> partialSites) {}
 
   private final Path spillDirectory;
   private final RetentionBudget budget;
@@ -179,10 +184,12 @@ public final class ResultStore implements AutoCloseable {
      * Records that the result has counts of {@code scope}, which no check at {@code cut} has
      * permitted to analysts.
      */
-    public void addUncheckedScope(QueryEngine.Scope scope, QueryEngine.AnsweredCut cut) {
+    public void addUncheckedScope(
+        QueryEngine.Scope scope, QueryEngine.AnsweredCut cut, Set<String> partialSites) {
       synchronized (ResultStore.this) {
         chargeEntry(entry, -1);
-        entry.uncheckedScopes.add(Result.SiteSubsets.of(cut, scope));
+        entry.uncheckedScopes.add(
+            new UncheckedScope(Result.SiteSubsets.of(cut, scope), partialSites));
         chargeEntry(entry, 1);
       }
     }
@@ -211,15 +218,17 @@ public final class ResultStore implements AutoCloseable {
       }
     }
 
-    public void markUnmasked() {
-      entry.unmasked = true;
+    public void limitDisclosedCount(long maxCount) {
+      synchronized (ResultStore.this) {
+        entry.maxDisclosedCount = Math.min(entry.maxDisclosedCount, maxCount);
+      }
     }
 
-    public boolean isUnmasked() {
-      return entry.unmasked;
+    public long getMaxDisclosedCount() {
+      return entry.maxDisclosedCount;
     }
 
-    public List<Result.SiteSubsets> listUncheckedScopes() {
+    public List<UncheckedScope> listUncheckedScopes() {
       synchronized (ResultStore.this) {
         return List.copyOf(entry.uncheckedScopes);
       }

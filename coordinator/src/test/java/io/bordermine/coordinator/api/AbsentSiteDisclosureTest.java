@@ -4,7 +4,6 @@ import static io.bordermine.coordinator.api.ApiFixture.assertJson;
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
@@ -61,18 +60,14 @@ final class AbsentSiteDisclosureTest {
   }
 
   @Test
-  void knownBugAbsentSiteRevealsNoCountOfItsPool() throws Exception {
+  void absentSiteRevealsNoCountOfItsPool() throws Exception {
     api.countsByDay = Map.of("a", Map.of(0, 1L), "b", Map.of(0, 60L), "c", Map.of(0, 90L));
     var unknown = new SiteCounts(new long[] {0}, new long[] {60}, 60);
-    long[] upperBounds = new long[2];
     for (int count = 0; count < 2; count++) {
       setCounts(Map.of("a", createExactCounts(count, 1), "b", unknown), List.of("b"), List.of());
       JsonNode reply = parseLines(sendCount("'scope': {'sites': ['a', 'b']}")).getFirst();
-      upperBounds[count] = reply.at("/itemsets/0/upperBound").asLong();
+      assertEquals(61, reply.at("/itemsets/0/upperBound").asLong());
     }
-    assertEquals(
-        1, upperBounds[1] - upperBounds[0], "S700 no longer shows: expect equal upper bounds");
-    abort("known bug S700: the upper bound shows the items of the only basket of site a");
   }
 
   private JsonNode countGroupWithoutSite(String absentSite, long presentCount) throws Exception {

@@ -11,6 +11,8 @@ import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.api.disclosure.AuditLog;
+import io.bordermine.coordinator.api.documents.Documents;
+import io.bordermine.coordinator.api.endpoints.SavedResults;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
@@ -230,6 +232,32 @@ class ScopeDisclosureTest {
         Stream.generate(lines::next)
             .limit(4)
             .anyMatch(line -> line.path("status").asString().equals("snapshot")));
+  }
+
+  @Test
+  void savedResultOfAnEarlierReleaseIsCheckedWhenItIsRead() throws Exception {
+    api.countsByDay = Map.of("site-000", Map.of(0, 20L, 1, 20L, 2, 20L));
+    api.role = Token.Role.ADMINISTRATOR;
+    for (String date : List.of("1970-01-01", "1970-01-02")) {
+      JsonNode answer =
+          parseLines(sendRequest("/v1/queries", "{'toDate': '" + date + "'}")).getLast();
+      sendSave(date, answer.get("resultId").asString());
+      var document = api.documents.findDocument(SavedResults.DOCUMENT_PREFIX + date).orElseThrow();
+      var stored = SavedResults.decodeDocument(document);
+      api.documents
+          .copyDocument(
+              document,
+              document.name(),
+              Documents.encodeContent(stored.withMaxDisclosedCount(null)))
+          .join();
+    }
+    api.countsByDay = Map.of("site-000", Map.of(0, 20L, 1, 1L, 2, 20L));
+    api.role = Token.Role.ANALYST;
+    assertEquals(200, api.sendGet("/v1/saved-results/1970-01-01/itemsets").statusCode());
+    assertEquals(403, api.sendGet("/v1/saved-results/1970-01-02/itemsets").statusCode());
+    assertEquals(
+        List.of("1970-01-01"),
+        parseLines(api.sendGet("/v1/saved-results")).getFirst().findValuesAsString("name"));
   }
 
   private HttpResponse<String> sendSave(String name, String resultId) throws Exception {

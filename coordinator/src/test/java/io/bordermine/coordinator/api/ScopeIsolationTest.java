@@ -69,6 +69,125 @@ class ScopeIsolationTest {
   }
 
   @Test
+  void answersOfAllOutagesTogetherIsolateNoSiteOrDay() {
+    assertNoIsolation(
+        100,
+        DAY_SIZES,
+        sizes -> {
+          List<long[]> scopes = new ArrayList<>(listPermittedScopes(sizes));
+          Map<String, SiteWindow> windows = createTagWindows(sizes, DAY_COUNT, Map.of());
+          for (BasketPredicate dates : listPredicates()) {
+            for (int absent = 1; absent < ALL_SITES; absent++) {
+              for (boolean isKnown : new boolean[] {true, false}) {
+                findShownCells(
+                        sizes,
+                        windows,
+                        dates,
+                        absent,
+                        isKnown,
+                        cell -> dates.includesDay(cell % DAY_COUNT))
+                    .ifPresent(scopes::add);
+              }
+            }
+          }
+          return scopes;
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void answersOfAllOutagesTogetherIsolateNoTagValue(int dayCount) {
+    List<String> values = dayCount == 1 ? List.of("0", "1", "2", "") : List.of("0", "0", "1", "1");
+    Map<String, List<String>> layout = Map.of("a", values);
+    int[] shownCount = {0};
+    assertNoIsolation(
+        600,
+        new long[] {0, 0, 1, 2, 3, 3, 9, 9, 9, 9},
+        sizes -> {
+          List<long[]> scopes =
+              new ArrayList<>(listPermittedTagScopes(sizes, dayCount, List.of(layout)));
+          Map<String, SiteWindow> windows = createTagWindows(sizes, dayCount, layout);
+          for (long days = 1; days < 1 << dayCount; days++) {
+            for (String selection : List.of("0", "1", "2", "01", "02", "12", "012")) {
+              BasketPredicate predicate =
+                  selectWeekdays(days)
+                      .withTags(
+                          Map.of("a", selection.chars().mapToObj(Character::toString).toList()));
+              IntPredicate isSelected =
+                  cell ->
+                      predicate.includesDay(cell % dayCount)
+                          && !values.get(cell % DAY_COUNT).isEmpty()
+                          && selection.contains(values.get(cell % DAY_COUNT));
+              for (int absent = 1; absent < ALL_SITES; absent++) {
+                for (boolean isKnown : new boolean[] {true, false}) {
+                  findShownCells(sizes, windows, predicate, absent, isKnown, isSelected)
+                      .filter(cells -> LongStream.of(cells).sum() > 0)
+                      .ifPresent(cells -> {
+                        scopes.add(cells);
+                        shownCount[0]++;
+                      });
+                }
+              }
+            }
+          }
+          return scopes;
+        });
+    assertTrue(shownCount[0] > 2000, "answers with counts: " + shownCount[0]);
+  }
+
+  /**
+   * Returns the cells whose sum the chain's bounds show without the sites in the bit mask {@code
+   * absent}, or nothing if the scope is refused.
+   */
+  private static Optional<long[]> findShownCells(
+      long[] sizes,
+      Map<String, SiteWindow> windows,
+      BasketPredicate predicate,
+      int absent,
+      boolean isKnown,
+      IntPredicate isSelected) {
+    Set<String> missing = new HashSet<>();
+    BitSet.valueOf(new long[] {absent}).stream().forEach(site -> missing.add("s" + site));
+    Map<String, SiteWindow> reported = new TreeMap<>(windows);
+    reported.replaceAll((site, window) ->
+        missing.contains(site)
+            ? new SiteWindow(window.basketCount(), isKnown ? window.dates() : null, false)
+            : window);
+    var isolation =
+        new ScopeIsolation(
+            new QueryEngine.Scope(Set.of(), new PlanScope(predicate, null)), reported, MIN_COUNT);
+    if (!isPermitted(isolation)) {
+      return Optional.empty();
+    }
+    missing.addAll(isolation.createPools().selectWithheldSites(missing));
+    return Optional.of(
+        selectCells(sizes, isSelected.and(cell -> !missing.contains("s" + cell / DAY_COUNT))));
+  }
+
+  @Test
+  void scopeIsPermittedUpToItsSmallestPart() {
+    var random = new SplittableRandom(1);
+    Map<String, List<String>> layout = Map.of("a", List.of("0", "0", "1", "1"));
+    for (int chain = 0; chain < 300; chain++) {
+      long[] sizes = random.longs(SITE_COUNT * DAY_COUNT, 0, 20).toArray();
+      for (BasketPredicate dates : listPredicates()) {
+        for (boolean hasTags : new boolean[] {true, false}) {
+          var scope =
+              new QueryEngine.Scope(
+                  random.nextBoolean() ? Set.of() : Set.of("s0"),
+                  new PlanScope(hasTags ? dates.withTags(Map.of("a", List.of("0"))) : dates, null));
+          Map<String, SiteWindow> windows =
+              createTagWindows(sizes, hasTags ? 2 : DAY_COUNT, hasTags ? layout : Map.of());
+          long smallestPart = new ScopeIsolation(scope, windows, 2).findSmallestPart();
+          for (long minCount = 2; minCount <= smallestPart; minCount++) {
+            new ScopeIsolation(scope, windows, minCount).checkScope();
+          }
+        }
+      }
+    }
+  }
+
+  @Test
   void oneSiteGroupWithATagIsolatesNoSmallCells() {
     long[] sizes = {1, 9, 9, 9, 3, 0, 9, 0, 1, 9, 0, 9};
     List<Map<String, List<String>>> layouts = List.of(Map.of("a", List.of("x", "y", "w", "")));

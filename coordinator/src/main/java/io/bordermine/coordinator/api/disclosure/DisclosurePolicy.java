@@ -22,7 +22,6 @@ import io.javalin.http.Context;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Restricts analyst tokens to counts and scopes of at least {@code minDisclosedCount} baskets. */
@@ -43,6 +42,11 @@ public final class DisclosurePolicy {
   final Set<CheckedPosition> undividedPositions =
       Collections.newSetFromMap(
           Caffeine.newBuilder().maximumSize(50_000).<CheckedPosition, Boolean>build().asMap());
+
+  /** The saved results of earlier releases that have passed a check, by id and setting. */
+  final Set<String> permittedResults =
+      Collections.newSetFromMap(
+          Caffeine.newBuilder().maximumSize(2000).<String, Boolean>build().asMap());
 
   record CheckedPosition(String site, SitePosition position, BasketPredicate predicate) {
     CheckedPosition(String site, SitePosition position, QueryEngine.Scope scope) {
@@ -172,47 +176,56 @@ public final class DisclosurePolicy {
   }
 
   /**
-   * Returns the mask for further counts at the cut of {@code result}. The check of an approximate
-   * result may have lacked the dates of an absent site, so it is repeated.
+   * Returns the permit for further counts at the cut of {@code result}. The check of an approximate
+   * result may have lacked the dates of an absent site, so it is repeated. That of any other is
+   * repeated only if the counts lack a site.
    */
-  public UnaryOperator<QueryEngine.ItemsetCounts> checkSubsets(
+  public Permit checkSubsets(
       Context context, Result result, QueryEngine.Scope scope, Duration timeout) {
-    if (result.rows().exact() || !scope.baskets().limitsBaskets()) {
-      return UnaryOperator.identity();
-    }
     Runnable onIdle = ClientConnection.of(context)::checkConnected;
     Permit permit = new Permit(this, context, getDisclosure(context), null, scope, timeout, onIdle);
-    permit.renew();
-    return permit::hideUncheckedSites;
+    if (!result.rows().exact() && scope.baskets().limitsBaskets()) {
+      permit.renew();
+    }
+    return permit;
   }
 
   /**
-   * Returns whether an analyst token may see the counts of {@code scope} at {@code cut}. It waits
-   * for the dates of a slow site, because the outcome is stored.
+   * Returns the highest {@code minDisclosedCount} at which an analyst token may see the counts of
+   * {@code scope} at {@code cut}, or 1 if the current one forbids them. It waits for the dates of a
+   * slow site, because the outcome is stored.
    *
+   * @param partialSites as in {@link io.bordermine.coordinator.Answer}
    * @param windowCut where the check reads the windows; null for the current ones
    */
-  boolean permitsAnalysts(
+  long findMaxDisclosedCount(
       Context context,
       QueryEngine.Scope scope,
       Cut cut,
+      Set<String> partialSites,
       QueryEngine.@Nullable AnsweredCut windowCut) {
-    Permit permit =
-        new Permit(
-            this,
-            context,
-            getStrictestDisclosure(context),
-            null,
-            scope,
-            QueryParameters.DEFAULT_TIMEOUT,
-            ClientConnection.of(context)::checkConnected);
+    Permit permit = createAnalystPermit(context, scope);
     permit.windowCut = windowCut;
     long deadlineNanos = System.nanoTime() + SLOW_SITE_TIMEOUT.toNanos();
     while (!permit.coversCut(cut)) {
       if (!permit.lacksSlowSite() || System.nanoTime() - deadlineNanos > 0) {
-        return false;
+        return 1;
       }
     }
-    return true;
+    return permit.selectWithheldSites(cut, partialSites).isEmpty()
+        ? permit.findMaxDisclosedCount()
+        : 1;
+  }
+
+  /** The setting 1 checks nothing, so its permit checks the lowest value that it can rise to. */
+  Permit createAnalystPermit(Context context, QueryEngine.Scope scope) {
+    return new Permit(
+        this,
+        context,
+        new Disclosure(Math.max(2, getStrictestDisclosure(context).minDisclosedCount())),
+        null,
+        scope,
+        QueryParameters.DEFAULT_TIMEOUT,
+        ClientConnection.of(context)::checkConnected);
   }
 }

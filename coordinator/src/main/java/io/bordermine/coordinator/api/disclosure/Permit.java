@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.api.disclosure;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
@@ -9,16 +11,16 @@ import io.bordermine.coordinator.api.disclosure.DisclosurePolicy.CheckedPosition
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.Threshold;
 import io.bordermine.core.analysis.CountGroup;
 import io.bordermine.core.plan.Grouping;
+import io.bordermine.server.Requests;
 import io.javalin.http.Context;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +34,7 @@ public final class Permit {
   private final DisclosurePolicy policy;
   private final Disclosure disclosure;
   private final Disclosure strictestDisclosure;
+  private final boolean hasToken;
   private final boolean restrictedToken;
   private final ClientConnection connection;
   private final @Nullable Threshold threshold;
@@ -47,7 +50,16 @@ public final class Permit {
   private Set<String> pooledSites = Set.of();
   private List<String> outdatedSites = List.of();
   private @Nullable ScopeIsolation checkedIsolation;
+  private @Nullable SitePools pools;
+  private boolean isChecked;
+
+  /** The sites that were partial in the counts that this permit has seen. */
+  private final Set<String> partialSites = new TreeSet<>();
+
   QueryEngine.@Nullable AnsweredCut windowCut;
+
+  /** False for counts of earlier dates, whose baskets may have expired since. */
+  boolean checksSize = true;
 
   Permit(
       DisclosurePolicy policy,
@@ -60,6 +72,7 @@ public final class Permit {
     this.policy = policy;
     this.disclosure = disclosure;
     this.strictestDisclosure = policy.getStrictestDisclosure(context);
+    this.hasToken = Requests.findToken(context).isPresent();
     this.restrictedToken = DisclosurePolicy.hasRestrictedToken(context);
     this.connection = ClientConnection.of(context);
     this.threshold = threshold;
@@ -163,23 +176,73 @@ public final class Permit {
           "minDisclosedCount has risen from %d to %d; repeat the request"
               .formatted(disclosure.minDisclosedCount(), currentCount));
     }
-    if (!Set.copyOf(unreachableSites).containsAll(outdatedSites)) {
-      renew();
-    }
+    renewIfSiteHasReturned(unreachableSites);
     return checkedIsolation == null ? List.of() : checkedIsolation.listUncheckedSites(counted);
   }
 
   /** Repeats the check, and returns whether it permits the counts at {@code cut}. */
   boolean coversCut(Cut cut) {
+    return tryRenew() && listUncheckedSites(cut, outdatedSites).isEmpty();
+  }
+
+  /** Repeats the check. Returns false if it denies the scope, or the sites cannot describe it. */
+  boolean tryRenew() {
     try {
       renew();
+      return true;
     } catch (BordermineException e) {
-      if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
+      if (e.getCode() != ErrorCode.PERMISSION_DENIED && e.getCode() != ErrorCode.INVALID_ARGUMENT) {
         throw e;
       }
       return false;
     }
-    return listUncheckedSites(cut, outdatedSites).isEmpty();
+  }
+
+  private boolean isWholeChain() {
+    return scope.sites().isEmpty() && !scope.baskets().limitsBaskets() && grouping == null;
+  }
+
+  /** Returns the highest {@code minDisclosedCount} at which the last check certainly passes. */
+  long findMaxDisclosedCount() {
+    return isWholeChain()
+        ? Long.MAX_VALUE
+        : Math.max(
+            disclosure.minDisclosedCount(), requireNonNull(checkedIsolation).findSmallestPart());
+  }
+
+  /** Returns the sites whose counts at {@code cut} must be withheld beside {@code partial} ones. */
+  Set<String> selectWithheldSites(Cut cut, Collection<String> partial) {
+    if (partial.isEmpty() || disclosure.equals(Disclosure.UNRESTRICTED)) {
+      return Set.of();
+    }
+    if (!isWholeChain()) {
+      if (pools == null) {
+        pools = requireNonNull(checkedIsolation).createPools();
+      }
+      return pools.selectWithheldSites(partial);
+    }
+    Map<String, SiteWindow> windows = new TreeMap<>();
+    cut.positions()
+        .forEach((site, position) ->
+            windows.put(site, new SiteWindow(position.getBasketCount(), null, true)));
+    // The cut of a saved result has no sizes.
+    return (cut.getBasketCount() == 0
+            ? fetchWindows(scope)
+            : new ScopeIsolation(scope, windows, disclosure.minDisclosedCount()))
+        .createPools()
+        .selectWithheldSites(partial);
+  }
+
+  /** Returns the sites that an {@link AnswerFilter} must take out of {@code answer}. */
+  public Set<String> selectWithheldSites(Answer answer) {
+    renewIfSiteHasReturned(answer.unreachableSites());
+    return selectWithheldSites(answer.cut(), answer.partialSites());
+  }
+
+  private void renewIfSiteHasReturned(List<String> unreachableSites) {
+    if (!Set.copyOf(unreachableSites).containsAll(outdatedSites)) {
+      renew();
+    }
   }
 
   boolean lacksSlowSite() {
@@ -202,8 +265,10 @@ public final class Permit {
     for (String site : refreshed ? answer.laggingSites() : counted.positions().keySet()) {
       if (checkedIsolation != null
           && checkedIsolation.mayIsolateEarlierBaskets(site, counted.getPosition(site))
-          && !policy.undividedPositions.contains(
-              new CheckedPosition(site, counted.getPosition(site), scope))) {
+          && (!policy.undividedPositions.contains(
+                  new CheckedPosition(site, counted.getPosition(site), scope))
+              // Its later baskets may be those that hide a small part of another site.
+              || selectWithheldSites(answer.cut(), List.of(site)).contains(site))) {
         sites.add(site);
       }
     }
@@ -226,14 +291,32 @@ public final class Permit {
   }
 
   /**
-   * Keeps, with the {@code result} of an administrator, the cut at which its save checks the scope.
-   * That also depends on the sites outside the scope, which are not asked.
+   * Records up to which {@code minDisclosedCount} analysts may read {@code result}. If the scope is
+   * unchecked, it keeps the cut at which they check it, with the sites outside the scope.
    */
   public void retainCut(ResultStore.Lease result, Answer answer) {
-    if (disclosure.equals(strictestDisclosure)
-        || (scope.sites().isEmpty()
-            && !scope.baskets().limitsBaskets()
-            && scope.baskets().mapping() == null)) {
+    if (!hasToken) {
+      return;
+    }
+    partialSites.addAll(answer.partialSites());
+    if (answer.unmasked()) {
+      result.limitDisclosedCount(1);
+    } else if (!answer.isExact() || !partialSites.isEmpty()) {
+      // Bounds are masked when they are computed.
+      result.limitDisclosedCount(
+          Math.min(strictestDisclosure.minDisclosedCount(), policy.getMinDisclosedCount()));
+    }
+    Set<String> partial = Set.copyOf(partialSites);
+    partialSites.clear();
+    if (isWholeChain() && partial.isEmpty() && scope.baskets().mapping() == null) {
+      return;
+    }
+    if (!disclosure.equals(Disclosure.UNRESTRICTED)) {
+      // The windows of the check may be later than a lagging site's counts.
+      result.limitDisclosedCount(
+          answer.laggingSites().isEmpty() || isWholeChain()
+              ? findMaxDisclosedCount()
+              : disclosure.minDisclosedCount());
       return;
     }
     Map<String, SitePosition> positions = new TreeMap<>(answer.cut().positions());
@@ -253,34 +336,99 @@ public final class Permit {
         .forEach(cut ->
             result.addUncheckedScope(
                 new QueryEngine.Scope(scope.sites(), scope.baskets(), true),
-                new QueryEngine.AnsweredCut(new Cut(cut), answer.membership().version())));
+                new QueryEngine.AnsweredCut(new Cut(cut), answer.membership().version()),
+                partial));
   }
 
-  /** Gives each unchecked site the bounds that it has without a stored vector. */
+  /** Gives each unchecked or withheld site the bounds that it has without a stored vector. */
   public QueryEngine.ItemsetCounts hideUncheckedSites(QueryEngine.ItemsetCounts counts) {
-    Map<String, QueryEngine.SiteCounts> countsBySite = new TreeMap<>(counts.countsBySite());
-    Set<String> sites = new TreeSet<>(listUncheckedSites(counts.cut(), counts.unreachableSites()));
-    countsBySite.forEach((site, siteCounts) -> {
-      if (checkedIsolation != null && checkedIsolation.mayIsolateEarlierBaskets(site, siteCounts)) {
-        sites.add(site);
-      }
-    });
-    for (String site : sites) {
-      countsBySite.computeIfPresent(
-          site,
-          (_, hidden) -> {
-            long[] upper = new long[hidden.upper().length];
-            long siteSize = counts.cut().getPosition(site).getBasketCount();
-            Arrays.fill(upper, siteSize);
-            return new QueryEngine.SiteCounts(
-                new long[upper.length], upper, 0, new CountInterval(0, siteSize));
-          });
+    return hideSites(
+        counts,
+        counts.laggingSites().stream()
+            .filter(site -> requireNonNull(counts.countsBySite().get(site)).hasIntervals())
+            .toList(),
+        null);
+  }
+
+  /**
+   * Does the same for the reply to {@code request}, whose groups or measures lack every lagging
+   * site. It counts those again without the withheld sites.
+   *
+   * @param groupPermit that of the request's grouping, if it has one
+   */
+  public QueryEngine.ItemsetCounts hideSummedSites(
+      QueryEngine.CountRequest request,
+      QueryEngine.ItemsetCounts counts,
+      @Nullable Permit groupPermit) {
+    QueryEngine.ItemsetCounts shown = hideSites(counts, counts.laggingSites(), groupPermit);
+    if (counts.laggingSites().containsAll(shown.laggingSites())) {
+      return shown;
     }
+    Cut remaining = WithheldCounts.removeSites(counts.cut(), shown.laggingSites());
+    if (remaining.positions().isEmpty()) {
+      return shown.withSums(List.of(), Map.of());
+    }
+    QueryEngine.ItemsetCounts sums =
+        connection.awaitEngine(
+            policy.engine.countItemsets(
+                new QueryEngine.CountRequest(
+                    request.itemsets(),
+                    request.allowLag(),
+                    request.timeout(),
+                    request.scope(),
+                    new QueryEngine.AnsweredCut(remaining, counts.membership().version()),
+                    /* awaitsSlowSites= */ true,
+                    request.grouping(),
+                    request.measure())),
+            onIdle);
+    if (!sums.laggingSites().isEmpty()) {
+      throw new BordermineException(
+          ErrorCode.UNAVAILABLE,
+          "site %s has stopped answering during the request; repeat it"
+              .formatted(sums.laggingSites().getFirst()));
+    }
+    return shown.withSums(sums.groups(), sums.measures());
+  }
+
+  private QueryEngine.ItemsetCounts hideSites(
+      QueryEngine.ItemsetCounts counts, List<String> partial, @Nullable Permit groupPermit) {
+    if (!isChecked && !counts.laggingSites().isEmpty()) {
+      renew();
+    }
+    Set<String> unchecked =
+        new TreeSet<>(listUncheckedSites(counts.cut(), counts.unreachableSites()));
+    counts
+        .countsBySite()
+        .forEach((site, siteCounts) -> {
+          if (checkedIsolation != null
+              && checkedIsolation.mayIsolateEarlierBaskets(site, siteCounts)) {
+            unchecked.add(site);
+          }
+        });
+    partialSites.addAll(partial);
+    Set<String> withheld = new TreeSet<>();
+    for (boolean isGrowing = true; isGrowing; ) {
+      List<String> missing =
+          WithheldCounts.mergeSites(WithheldCounts.mergeSites(partial, unchecked), withheld);
+      isGrowing = withheld.addAll(selectWithheldSites(counts.cut(), missing));
+      isGrowing |=
+          groupPermit != null
+              && withheld.addAll(groupPermit.selectWithheldSites(counts.cut(), missing));
+    }
+    withheld.retainAll(counts.countsBySite().keySet());
+    Map<String, QueryEngine.SiteCounts> countsBySite = new TreeMap<>(counts.countsBySite());
+    countsBySite.replaceAll((site, siteCounts) ->
+        unchecked.contains(site) || withheld.contains(site)
+            ? WithheldCounts.hideCounts(
+                siteCounts,
+                counts.cut().getPosition(site),
+                !unchecked.contains(site) && !scope.baskets().predicate().limitsTags())
+            : siteCounts);
     return new QueryEngine.ItemsetCounts(
         counts.cut(),
         counts.membership(),
         countsBySite,
-        counts.laggingSites(),
+        WithheldCounts.mergeSites(counts.laggingSites(), withheld),
         counts.unreachableSites(),
         counts.groups(),
         counts.measures());
@@ -288,6 +436,7 @@ public final class Permit {
 
   /** Repeats the check at the current basket counts. */
   public void renew() {
+    isChecked = true;
     if (disclosure.equals(Disclosure.UNRESTRICTED)) {
       return;
     }
@@ -295,7 +444,7 @@ public final class Permit {
       disclosure.checkMinCount(minCount);
     }
     boolean isChain = scope.sites().isEmpty() && !scope.baskets().limitsBaskets();
-    if (isChain && grouping == null) {
+    if (isWholeChain()) {
       basketCount = policy.getChainSize(connection, onIdle);
       long minCount = threshold == null ? basketCount : threshold.getMinCount(basketCount);
       // Heartbeats can lack the latest writes, so they may admit a request but not deny it.
@@ -307,7 +456,9 @@ public final class Permit {
     basketCount = isolation.countBaskets();
     outdatedSites = isolation.listOutdatedSites();
     boolean isSmall =
-        basketCount < disclosure.minDisclosedCount() && !(isChain && basketCount == 0);
+        checksSize
+            && basketCount < disclosure.minDisclosedCount()
+            && !(isChain && basketCount == 0);
     // The number of baskets with some tags may be known only once those are permitted.
     if (isSmall && !scope.baskets().predicate().limitsTags()) {
       throw createSmallScopeError();
@@ -320,6 +471,7 @@ public final class Permit {
       throw createSmallScopeError();
     }
     checkedIsolation = isolation;
+    pools = null;
     if (scope.baskets().limitsBaskets() && grouping == null) {
       isolation
           .getUndividedPositions()

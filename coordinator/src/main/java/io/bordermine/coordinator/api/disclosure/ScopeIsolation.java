@@ -14,6 +14,8 @@ import io.bordermine.core.plan.Grouping;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.TreeSet;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -328,6 +331,12 @@ public final class ScopeIsolation {
    */
   private boolean wasPeriodStart(
       SiteWindow.DateCounts dates, long boundary, long insertedCount, boolean hasExpiries) {
+    return countPeriodMargin(dates, boundary, hasExpiries) - insertedCount >= minCount;
+  }
+
+  /** Returns the baskets of the last day before {@code boundary}, or the fewer ones from it on. */
+  private static long countPeriodMargin(
+      SiteWindow.DateCounts dates, long boundary, boolean hasExpiries) {
     long laterCount = sumDays(dates, boundary, Long.MAX_VALUE);
     OptionalLong lastDay =
         dates.countsByDay().keySet().stream()
@@ -335,11 +344,11 @@ public final class ScopeIsolation {
             .filter(day -> day < boundary)
             .max();
     if (!hasExpiries && (lastDay.isEmpty() || laterCount == 0)) {
-      return true;
+      return Long.MAX_VALUE;
     }
     long lastDayCount =
         sumDays(dates, hasExpiries ? boundary - 1 : lastDay.orElseThrow(), boundary);
-    return Math.min(lastDayCount, laterCount) - insertedCount >= minCount;
+    return Math.min(lastDayCount, laterCount);
   }
 
   private static long sumDays(SiteWindow.DateCounts dates, long firstDay, long endDay) {
@@ -359,6 +368,73 @@ public final class ScopeIsolation {
                 || boundaries.stream().map(Boundary::day).anyMatch(unit::isDividedAt))
         .flatMap(unit -> unit.sites.stream())
         .collect(Collectors.toSet());
+  }
+
+  /** Call it after {@link #checkScope}. */
+  public SitePools createPools() {
+    return new SitePools(
+        units.stream()
+            .filter(unit -> unit.sites.size() > 1 && includesUnit(unit))
+            .map(unit -> Set.copyOf(unit.sites))
+            .toList(),
+        site -> {
+          SiteWindow window = windows.get(site);
+          return (scope.baskets().limitsBaskets() || grouping != null)
+              && window != null
+              && window.basketCount() > 0
+              && window.hasUnknownDates();
+        },
+        this::listPools);
+  }
+
+  private List<Set<String>> listPools(boolean coversUnknownSite) {
+    List<Boundary> dividing = new ArrayList<>(boundaries);
+    if (grouping != null && grouping.readsDates()) {
+      listKeyChanges(day -> grouping.getKey(LocalDate.ofEpochDay(day))).keySet().stream()
+          .filter(predicate::includesDay)
+          .forEach(day -> dividing.add(new Boundary("groupBy", day)));
+    }
+    List<Set<String>> pools = new ArrayList<>();
+    dividing.forEach(boundary -> pools.add(Set.copyOf(listDividedSites(boundary))));
+    if (tagIsolation != null) {
+      pools.addAll(
+          tagIsolation.listPools(
+              units.stream()
+                  .filter(this::includesUnit)
+                  .sorted(
+                      Comparator.comparingLong(
+                          unit -> requireNonNull(windows.get(unit.sites.getFirst())).basketCount()))
+                  .toList(),
+              collectTags(this::includesSite),
+              grouping != null && grouping.unit() == Grouping.Unit.TAG,
+              coversUnknownSite));
+    }
+    return pools;
+  }
+
+  /**
+   * Returns the size of the smallest site, day or cell that the scope tells from others. It needs
+   * no pool up to that {@code minDisclosedCount}, and is thus permitted.
+   */
+  public long findSmallestPart() {
+    LongStream.Builder sizes = LongStream.builder().add(countBaskets());
+    windows.forEach((site, window) -> {
+      SiteWindow.DateCounts dates = window.dates();
+      if (window.basketCount() > 0) {
+        sizes.add(window.basketCount());
+      }
+      if (tagIsolation != null && window.basketCount() > 0) {
+        if (dates == null) {
+          sizes.add(0);
+        } else {
+          dates.tags().cells().forEach(cell -> Arrays.stream(cell.counts()).forEach(sizes::add));
+        }
+      }
+      if (dates != null && includesSite(site)) {
+        boundaries.forEach(boundary -> sizes.add(countPeriodMargin(dates, boundary.day(), false)));
+      }
+    });
+    return sizes.build().min().orElseThrow();
   }
 
   /** Fails with {@code PERMISSION_DENIED} if the scope isolates too few baskets. */

@@ -145,6 +145,25 @@ record TagIsolation(
             .map(SiteWindow.Cell::values)
             .distinct()
             .toList();
+    SortedMap<Integer, DayCells> days = createGraphs(sites);
+    List<Component> periodComponents = new ArrayList<>();
+    for (DayCells day : days.values()) {
+      if (!day.smallCells.isEmpty()) {
+        checkTie(day, SMALL_CELLS, day, SMALL_CELLS, storedCells);
+      }
+      for (CellGraph.Tie tie; (tie = day.graph.findNextTie()) != null; ) {
+        checkTie(day, tie.first(), day, tie.second(), storedCells);
+      }
+      day.graph
+          .listComponents(
+              IntStream.range(0, sites.size())
+                  .filter(site -> units.get(site).sharesPeriod(day.day)))
+          .forEach(cells -> periodComponents.add(new Component(day, cells)));
+    }
+    checkPeriods(periodComponents, storedCells);
+  }
+
+  private SortedMap<Integer, DayCells> createGraphs(List<SiteWindow.TagCounts> sites) {
     SortedMap<Integer, DayCells> days = new TreeMap<>();
     sumByDay(sites, cell -> cell)
         .forEach((day, counts) -> {
@@ -162,21 +181,59 @@ record TagIsolation(
         }
       }
     }
-    List<Component> periodComponents = new ArrayList<>();
-    for (DayCells day : days.values()) {
-      if (!day.smallCells.isEmpty()) {
-        checkTie(day, SMALL_CELLS, day, SMALL_CELLS, storedCells);
+    return days;
+  }
+
+  /**
+   * Returns the sites of each {@link TagPool} whose cells the request tells apart.
+   *
+   * @param units those in scope, the smallest first
+   * @param tagsBySite lacks the sites whose tags are unknown
+   * @param coversUnknownSite whether the pools must hide any cell that another site may have
+   */
+  List<Set<String>> listPools(
+      List<SiteUnit> units,
+      Map<String, SiteWindow.TagCounts> tagsBySite,
+      boolean groupsByTag,
+      boolean coversUnknownSite) {
+    Map<Integer, List<TagPool.Edge>> edgesByDay = new HashMap<>();
+    for (String site : units.stream().flatMap(unit -> unit.sites.stream()).toList()) {
+      for (SiteWindow.Cell cell :
+          tagsBySite.getOrDefault(site, SiteWindow.TagCounts.NONE).cells()) {
+        for (int index = 0; index < cell.days().length; index++) {
+          if (predicate.includesDay(cell.days()[index])) {
+            edgesByDay
+                .computeIfAbsent(cell.days()[index], _ -> new ArrayList<>())
+                .add(new TagPool.Edge(site, cell.values(), cell.counts()[index]));
+          }
+        }
       }
-      for (CellGraph.Tie tie; (tie = day.graph.findNextTie()) != null; ) {
-        checkTie(day, tie.first(), day, tie.second(), storedCells);
-      }
-      day.graph
-          .listComponents(
-              IntStream.range(0, sites.size())
-                  .filter(site -> units.get(site).sharesPeriod(day.day)))
-          .forEach(cells -> periodComponents.add(new Component(day, cells)));
     }
-    checkPeriods(periodComponents, storedCells);
+    List<Set<String>> pools = new ArrayList<>();
+    for (DayCells day : createGraphs(List.copyOf(tagsBySite.values())).values()) {
+      Set<String> sharingSites = new HashSet<>();
+      units.stream()
+          .filter(
+              unit -> unit.countsByDay.containsKey((long) day.day) && unit.sharesPeriod(day.day))
+          .forEach(unit -> sharingSites.addAll(unit.sites));
+      Set<List<String>> requiredCells = new HashSet<>();
+      for (CellGraph.Tie tie; (tie = day.graph.findNextTie()) != null; ) {
+        requiredCells.addAll(List.of(tie.first(), tie.second()));
+      }
+      boolean requiresAllCells = coversUnknownSite || !sharingSites.isEmpty();
+      if (requiresAllCells) {
+        requiredCells.addAll(day.indexes.keySet());
+      }
+      TagPool pool =
+          TagPool.selectPool(
+              requireNonNull(edgesByDay.get(day.day)), sharingSites, requiredCells, minCount);
+      if (groupsByTag
+          || requiresAllCells
+          || pool.cells().stream().map(this::includesCell).distinct().count() > 1) {
+        pools.add(pool.sites());
+      }
+    }
+    return pools;
   }
 
   /** The cells of one date. */

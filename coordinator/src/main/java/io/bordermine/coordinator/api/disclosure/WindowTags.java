@@ -31,8 +31,7 @@ record WindowTags(QueryEngine.Scope scope, Map<String, SiteWindow> windows) {
       if (!scope.sites().isEmpty() && !scope.sites().contains(site.getKey())) {
         continue;
       }
-      if (!window.current()
-          && (dates == null || dates.position().getBasketCount() != window.basketCount())) {
+      if (window.hasUnknownDates()) {
         return;
       }
       if (dates != null) {

@@ -40,7 +40,7 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
     disclosure = services.disclosure().getDisclosure(context);
   }
 
-  Permit checkRequest(ResolvedScope scope) {
+  void checkRequest(ResolvedScope scope) {
     Permit permit =
         apiServices
             .disclosure()
@@ -51,7 +51,20 @@ abstract class AnalysisExecution<R extends AnalysisRequest> {
                 request.timeout(),
                 stream::keepAlive);
     permitsByScope.put(scope.engineScope(), permit);
-    return permit;
+  }
+
+  /**
+   * Returns what the token may see of {@code answer}, for a {@code scope} that has been checked.
+   */
+  Answer discloseAnswer(Answer answer, ResolvedScope scope) {
+    apiServices.scopes().checkNoRepeatedChange(scope);
+    Permit permit = requireNonNull(permitsByScope.get(scope.engineScope()));
+    Answer shown =
+        apiServices
+            .createFilter(permit, stream, stages)
+            .withholdSites(request.toEngineQuery(scope, getRemainingTime()), answer);
+    permit.checkAnswer(shown);
+    return shown;
   }
 
   /**

@@ -2,13 +2,18 @@ package io.bordermine.coordinator.api.endpoints;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
+import io.bordermine.coordinator.api.disclosure.AnswerFilter;
 import io.bordermine.coordinator.api.disclosure.AuditLog;
 import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
+import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.api.documents.ScopeResolver;
+import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.RequestParameters;
+import io.bordermine.coordinator.api.http.StageTimer;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.Cancellable;
 import io.javalin.http.Context;
 import java.io.IOException;
 
@@ -26,6 +31,21 @@ public record ApiServices(
     RequestParameters parameters = RequestParameters.readBody(context);
     audit.startRecording(context, parameters.getFields()).close();
     return parameters;
+  }
+
+  /** Returns a filter whose queries keep {@code stream} alive. */
+  AnswerFilter createFilter(Permit permit, JsonLineStream stream, StageTimer stages) {
+    return new AnswerFilter(
+        permit,
+        query -> {
+          AnswerQueue answers = new AnswerQueue(pendingAnswers, stages);
+          Cancellable running = engine.submitQuery(query, answers);
+          try (answers) {
+            return answers.awaitAnswer(stream);
+          } finally {
+            running.cancel();
+          }
+        });
   }
 
   /** Leases a result that the current request has just stored. */

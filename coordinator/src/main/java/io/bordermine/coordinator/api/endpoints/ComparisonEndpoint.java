@@ -2,7 +2,6 @@ package io.bordermine.coordinator.api.endpoints;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
-import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.api.documents.ResolvedScope;
 import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.results.Result;
@@ -53,18 +52,14 @@ public record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     /** Returns the fields of both answers, without their snapshots. */
     Map<String, Object> storeComparison() {
       services.results().checkCapacity(connection.getClientId(), view);
-      Permit permit = checkRequest(request.scope());
-      Permit basePermit = checkBaseline();
+      checkRequest(request.scope());
+      checkBaseline();
       try (var query = new ScopeQuery(request.scope());
           var baseQuery = new ScopeQuery(request.baseScope())) {
         List<Answer> answers = awaitAnswers(List.of(query, baseQuery));
-        Answer answer = answers.getFirst();
-        Answer base = answers.getLast();
-        services.scopes().checkNoRepeatedChange(request.scope());
-        services.scopes().checkNoRepeatedChange(request.baseScope());
-        permit.checkAnswer(answer);
-        basePermit.checkAnswer(base);
-        return joinAnswers(answer, base);
+        return joinAnswers(
+            discloseAnswer(answers.getFirst(), request.scope()),
+            discloseAnswer(answers.getLast(), request.baseScope()));
       }
     }
 
@@ -152,9 +147,9 @@ public record ComparisonEndpoint(ApiServices services, String coordinatorId) {
     }
 
     /** A refusal must say which of the two scopes it refers to. */
-    private Permit checkBaseline() {
+    private void checkBaseline() {
       try {
-        return checkRequest(request.baseScope());
+        checkRequest(request.baseScope());
       } catch (BordermineException e) {
         if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
           throw e;

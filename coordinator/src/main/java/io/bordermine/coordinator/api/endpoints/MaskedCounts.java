@@ -106,8 +106,14 @@ final class MaskedCounts {
             false,
             siteGrouping,
             QueryEngine.Measure.COUNTS);
+    QueryEngine.ItemsetCounts counted =
+        connection.awaitResult(services.engine().countItemsets(request));
+    groupRestrictions =
+        groupPermit == null ? GroupRestrictions.NONE : groupPermit.restrictGroups(counted);
     counts =
-        permit.hideUncheckedSites(connection.awaitResult(services.engine().countItemsets(request)));
+        groupPermit == null
+            ? permit.hideUncheckedSites(counted)
+            : permit.hideSummedSites(request, counted, groupPermit);
     services.scopes().checkNoRepeatedChange(scope);
     connection
         .getMemory()
@@ -115,8 +121,6 @@ final class MaskedCounts {
             arrayBytes
                 * (counts.laggingSites().size()
                     + (long) ARRAYS_PER_GROUP * counts.groups().size()));
-    groupRestrictions =
-        groupPermit == null ? GroupRestrictions.NONE : groupPermit.restrictGroups(counts);
     pooledSites = permit.getPooledSites();
     laggingSites = Set.copyOf(counts.laggingSites());
     hidesSizes = scope.engineScope().baskets().predicate().limitsTags();

@@ -308,10 +308,11 @@ public final class QueryEndpoint {
               request.scope().engineScope(),
               null);
       Collection<QueryEngine.SiteCounts> sites =
-          connection
-              .awaitEngine(
-                  services.engine().countItemsets(countRequest, stages::recordProgress),
-                  stream::keepAlive)
+          requireNonNull(permit)
+              .hideUncheckedSites(
+                  connection.awaitEngine(
+                      services.engine().countItemsets(countRequest, stages::recordProgress),
+                      stream::keepAlive))
               .countsBySite()
               .values();
       // The search must not depend on a masked count.
@@ -377,11 +378,19 @@ public final class QueryEndpoint {
       while (true) {
         Answer answer = answers.awaitAnswer(stream);
         services.scopes().checkNoRepeatedChange(request.scope());
+        Permit checked = requireNonNull(permit);
+        // A late site arrives sooner than the answer without its pool.
+        if (query.endsWith(answer)
+            || (answer.converged() && !answer.unreachableSites().isEmpty())) {
+          answer = services.createFilter(checked, stream, stages).withholdSites(query, answer);
+        } else if (!checked.selectWithheldSites(answer).isEmpty()) {
+          continue;
+        }
         if (query.endsWith(answer)) {
-          requireNonNull(permit).checkAnswer(answer);
+          checked.checkAnswer(answer);
           return answer;
         }
-        if (requireNonNull(permit).listUncheckedSites(answer).isEmpty()) {
+        if (checked.listUncheckedSites(answer).isEmpty()) {
           return answer;
         }
       }
@@ -409,9 +418,6 @@ public final class QueryEndpoint {
                     session.getOwner())) {
           requireNonNull(permit).retainCut(lease, answer);
           lease.setBaskets(request.scope().engineScope(), answer.toAnsweredCut());
-          if (answer.unmasked()) {
-            lease.markUnmasked();
-          }
         }
       }
       return new StoredAnswer(

@@ -3,7 +3,6 @@ package io.bordermine.coordinator.api.endpoints;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.delivery.PageRequest;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
-import io.bordermine.coordinator.api.disclosure.SavedScopes;
 import io.bordermine.coordinator.api.documents.Documents;
 import io.bordermine.coordinator.api.http.LeaderRouter;
 import io.bordermine.coordinator.api.http.QueryParameters;
@@ -315,11 +314,8 @@ public record ResultEndpoints(ApiServices services, SavedResults saved, LeaderRo
     }
 
     Result getResult() {
-      if (Documents.isSavedResultId(resultId)) {
-        SavedScopes.checkVisible(readDescription(), disclosure);
-      }
       Result result = getLease().getResult().applyDisclosure(disclosure);
-      SavedScopes.checkSource(services.disclosure(), context, getLease());
+      saved.checkReadable(services.disclosure(), context, resultId, getLease());
       return result;
     }
 

@@ -13,10 +13,14 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -52,13 +56,7 @@ record SavedMeasures(
     ItemsetTable table = rows.toTable();
     List<List<String>> itemsets = measures.values() ? table.listItemsets() : List.of();
     ItemsetValues values = measures.values() ? source.sumValues(itemsets) : null;
-    List<String> items =
-        measures.adjustedLift()
-            ? Arrays.stream(table.items(), 0, table.offsets()[table.getRowCount()])
-                .distinct()
-                .mapToObj(item -> table.itemNames()[item])
-                .toList()
-            : List.of();
+    List<String> items = measures.adjustedLift() ? listItems(table) : List.of();
     SizeProfiles profiles =
         measures.adjustedLift() ? source.countSizesWithCommonItems(items) : null;
     MeasureRequest.checkComplete(values == null ? List.of() : values.uncountedSites());
@@ -71,6 +69,49 @@ record SavedMeasures(
         profiles == null ? null : profiles.countsByItem());
   }
 
+  private static List<String> listItems(ItemsetTable table) {
+    return Arrays.stream(table.items(), 0, table.offsets()[table.getRowCount()])
+        .distinct()
+        .mapToObj(item -> table.itemNames()[item])
+        .toList();
+  }
+
+  boolean containsMeasures(ItemsetSelection rows, ExtraMeasures measures) {
+    if (measures.values()
+        && (unvaluedBasketCount == null || rows.getRowCount() > itemsets.size())) {
+      return false;
+    }
+    ItemsetTable table = rows.toTable();
+    return (!measures.values() || new HashSet<>(itemsets).containsAll(table.listItemsets()))
+        && (!measures.adjustedLift() || containsProfiles(listItems(table)));
+  }
+
+  /** A common item has a profile too, but one basket can make it common at a small site. */
+  private boolean containsProfiles(List<String> items) {
+    return profiles != null && Set.copyOf(profiledItems).containsAll(items);
+  }
+
+  /** Returns the union with the measures of {@code other} rows of the same result. */
+  SavedMeasures addMeasures(SavedMeasures other) {
+    Map<List<String>, ItemsetValues.Sums> allSums = mapSums();
+    allSums.putAll(other.mapSums());
+    Map<String, long[]> allProfiles = new HashMap<>();
+    Stream.of(profiles, other.profiles).filter(Objects::nonNull).forEach(allProfiles::putAll);
+    return new SavedMeasures(
+        List.copyOf(allSums.keySet()),
+        List.copyOf(allSums.values()),
+        unvaluedBasketCount == null ? other.unvaluedBasketCount : unvaluedBasketCount,
+        Stream.concat(profiledItems.stream(), other.profiledItems.stream()).distinct().toList(),
+        profiles == null && other.profiles == null ? null : allProfiles);
+  }
+
+  private Map<List<String>, ItemsetValues.Sums> mapSums() {
+    Map<List<String>, ItemsetValues.Sums> stored = new LinkedHashMap<>();
+    IntStream.range(0, itemsets.size())
+        .forEach(index -> stored.put(itemsets.get(index), sums.get(index)));
+    return stored;
+  }
+
   static SavedMeasures decodeMeasures(byte[] bytes) throws IOException {
     try (var input = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
       return JsonMapper.shared().readValue(input, SavedMeasures.class);
@@ -79,9 +120,7 @@ record SavedMeasures(
 
   @Override
   public ItemsetValues sumValues(List<List<String>> requested) {
-    Map<List<String>, ItemsetValues.Sums> stored = new HashMap<>();
-    IntStream.range(0, itemsets.size())
-        .forEach(index -> stored.put(itemsets.get(index), sums.get(index)));
+    Map<List<String>, ItemsetValues.Sums> stored = mapSums();
     if (unvaluedBasketCount == null || !stored.keySet().containsAll(requested)) {
       throw createMissingError("values");
     }
@@ -90,11 +129,10 @@ record SavedMeasures(
 
   @Override
   public SizeProfiles countSizes(List<String> items) {
-    // A common item has a profile too, but one basket can make it common at a small site.
-    if (profiles == null || !Set.copyOf(profiledItems).containsAll(items)) {
+    if (!containsProfiles(items)) {
       throw createMissingError("adjustedLift");
     }
-    return new SizeProfiles(profiles, List.of());
+    return new SizeProfiles(Objects.requireNonNull(profiles), List.of());
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.delivery.PageRequest;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
+import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
 import io.bordermine.coordinator.api.disclosure.SavedScopes;
 import io.bordermine.coordinator.api.documents.Documents;
 import io.bordermine.coordinator.api.http.JsonReplies;
@@ -14,16 +15,13 @@ import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultArchive;
+import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
-import io.bordermine.core.analysis.ExtraMeasures;
 import io.bordermine.core.analysis.ItemCatalog;
-import io.bordermine.core.analysis.ItemsetFilter;
-import io.bordermine.core.analysis.ItemsetSelection;
-import io.bordermine.core.analysis.MeasureSource;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Requests;
 import io.javalin.http.Context;
@@ -187,8 +185,7 @@ public final class SavedResultEndpoints {
         }
       }
       String savedAt = ResultDescription.formatCurrentTime();
-      writeDescription(
-          context, saveResult(context, documentName, resultId, resultId, savedAt, view));
+      writeDescription(context, saveResult(context, documentName, resultId, null, savedAt, view));
     } finally {
       releaseName(name);
     }
@@ -219,32 +216,39 @@ public final class SavedResultEndpoints {
     String savedAt = stored.description().path("savedAt").asString();
     try {
       return saveResult(
-          context, document.name(), SavedResults.getResultId(document), sourceId, savedAt, view);
+          context, document.name(), SavedResults.getResultId(document), document, savedAt, view);
     } catch (BordermineException e) {
       if (e.getCode() != ErrorCode.RESULT_EXPIRED || !isRetained(sourceId)) {
         throw e;
       }
-      return saveResult(context, document.name(), sourceId, sourceId, savedAt, view);
+      return saveResult(context, document.name(), sourceId, document, savedAt, view);
     }
   }
 
+  /** {@code previous} is the document whose view changes; null for new rows. */
   private DocumentStore.Document saveResult(
       Context context,
       String documentName,
       String resultId,
-      String sourceResultId,
+      DocumentStore.@Nullable Document previous,
       String savedAt,
       @Nullable JsonNode view)
       throws IOException, InterruptedException, ExecutionException {
     ClientConnection connection = ClientConnection.of(context);
+    String sourceResultId =
+        previous == null ? resultId : SavedResults.decodeDocument(previous).sourceResultId();
+    // The view's matches and the measures of a saved result outlast a change of its view.
+    String storedId = previous == null ? resultId : SavedResults.getResultId(previous);
     try (ResultStore.Lease lease = saved.findResult(resultId, connection);
+        ResultStore.Lease retained = saved.results().findResult(sourceResultId);
         var session = services.workspace().openSession(connection)) {
       if (lease == null) {
         throw SavedResults.createExpiredError(resultId);
       }
+      saved.checkReadable(services.disclosure(), context, resultId, lease);
       Result result = lease.getResult();
       ItemCatalog catalog =
-          saved.selectCatalog(resultId, lease, services.scopes().catalogs().getCatalog().items());
+          saved.selectCatalog(storedId, lease, services.scopes().catalogs().getCatalog().items());
       SavedView.StoredMatches viewMatches =
           view == null ? null : SavedView.resolveView(view, result, catalog);
       ObjectNode description =
@@ -252,16 +256,6 @@ public final class SavedResultEndpoints {
               .remove(List.of("name", "resultId", "view"))
               .remove(TOKEN_DEPENDENT_FIELDS)
               .put("savedAt", savedAt);
-      if (Documents.isSavedResultId(resultId)) {
-        SavedScopes.checkVisible(description, services.disclosure().getDisclosure(context));
-      }
-      SavedScopes.checkSource(services.disclosure(), context, lease);
-      try (ResultStore.Lease source = saved.results().findResult(sourceResultId)) {
-        if (source != null
-            && (!Documents.isSavedResultId(resultId) || SavedScopes.isFlagged(description))) {
-          SavedScopes.flagSmallScope(services.disclosure(), context, description, source);
-        }
-      }
       if (description.has("item")) {
         // Substitutes have no rows if the item's count is 0, which is a masked count.
         description.set(
@@ -270,7 +264,7 @@ public final class SavedResultEndpoints {
         description.put(
             "maskedItemsetCount", session.readPage(result, PageRequest.NO_ROWS).matchCount());
       }
-      var stored =
+      var unchecked =
           new SavedResults.StoredResult(
               SavedResults.FORMAT_VERSION,
               sourceResultId,
@@ -278,28 +272,20 @@ public final class SavedResultEndpoints {
               Requests.findToken(context).map(SavedResultEndpoints::formatSerial).orElse(null),
               view,
               viewMatches,
+              null,
               null);
-      checkLimits(documentName, Documents.encodeContent(stored).length);
-      byte[] measures = encodeMeasures(context, lease, resultId, session, view, catalog);
-      var counter =
-          new SubsetCounter(
-              services, context, Disclosure.UNRESTRICTED, QueryParameters.DEFAULT_TIMEOUT);
-      ItemsetTable subsets = null;
-      if (result.subsetSource() instanceof Result.SiteSubsets) {
-        // An earlier save of this result has only the subsets that it could count for its view.
-        subsets =
-            findSubsets(session, result, PageRequest.NO_ROWS, counter, false)
-                .or(() -> findViewSubsets(session, result, view, catalog, counter))
-                .orElseGet(() ->
-                    new ItemsetTable(
-                        result.rows().itemNames(), new int[1], new int[0], new long[0], null));
-      } else {
-        if (result.subsetSource() != null && SavedView.hasRules(view)) {
-          var _ = findViewSubsets(session, result, view, catalog, counter);
-        }
+      checkLimits(documentName, Documents.encodeContent(unchecked).length);
+      byte[] measures =
+          new ViewMeasures(services, context, saved, session)
+              .encodeAdditions(storedId, lease, retained, view, catalog);
+      ItemsetTable subsets = countSubsets(context, session, result, view, catalog);
+      Long maxDisclosedCount = findMaxDisclosedCount(context, resultId, result, retained, subsets);
+      // Releases up to 0.5.0 read only this flag.
+      SavedScopes.updateFlag(services.disclosure(), context, description, maxDisclosedCount);
+      SavedResults.StoredResult stored = unchecked.withMaxDisclosedCount(maxDisclosedCount);
+      if (subsets == null) {
         Optional<DocumentStore.Document> source = saved.findDocument(resultId);
-        // A saved result has the measures that its new view needs, or the save has failed.
-        if (source.isPresent() && (measures.length == 0 || Documents.isSavedResultId(resultId))) {
+        if (source.isPresent() && measures.length == 0) {
           int measureBytes = SavedResults.decodeDocument(source.get()).getMeasureBytes();
           return store
               .copyDocument(
@@ -309,8 +295,13 @@ public final class SavedResultEndpoints {
               .get();
         }
         if (Documents.isSavedResultId(resultId)) {
-          throw SavedResults.createExpiredError(resultId);
+          return saved.replaceMeasures(
+              source.orElseThrow(() -> SavedResults.createExpiredError(resultId)),
+              stored,
+              measures);
         }
+      } else if (previous != null && measures.length == 0) {
+        measures = saved.readMeasureBytes(previous, connection);
       }
       // The store reads the leased rows until it completes, even if the client disconnects.
       return store
@@ -324,34 +315,61 @@ public final class SavedResultEndpoints {
     }
   }
 
-  /** Returns the {@link SavedMeasures} that {@code view} shows, or no bytes. */
-  private byte[] encodeMeasures(
+  /** Returns the subsets to store with {@code result}, or null if it needs none from the sites. */
+  private @Nullable ItemsetTable countSubsets(
       Context context,
-      ResultStore.Lease lease,
-      String resultId,
       ResultWorkspace.Session session,
+      Result result,
       @Nullable JsonNode view,
-      ItemCatalog catalog)
-      throws IOException {
-    ExtraMeasures measures = SavedView.readMeasures(view);
-    if (measures.isEmpty()) {
-      return new byte[0];
+      ItemCatalog catalog) {
+    var counter =
+        new SubsetCounter(
+            services, context, Disclosure.UNRESTRICTED, QueryParameters.DEFAULT_TIMEOUT);
+    if (result.subsetSource() instanceof Result.SiteSubsets) {
+      // An earlier save of this result has only the subsets that it could count for its view.
+      return findSubsets(session, result, PageRequest.NO_ROWS, counter, false)
+          .or(() -> findViewSubsets(session, result, view, catalog, counter))
+          .orElseGet(() ->
+              new ItemsetTable(
+                  result.rows().itemNames(), new int[1], new int[0], new long[0], null));
     }
-    MeasureSource source =
-        MeasureRequest.create(
-                services,
-                context,
-                lease,
-                measures,
-                QueryParameters.DEFAULT_TIMEOUT,
-                () -> saved.readMeasures(resultId, ClientConnection.of(context)))
-            .source();
-    Result result = lease.getResult();
-    ItemsetFilter filter = SavedView.readRows(requireNonNull(view), catalog).filter();
-    ItemsetSelection rows =
-        session.analyzeResult(
-            result, 0, matches -> result.view().keepTop(matches).filter(filter, catalog));
-    return Documents.encodeContent(SavedMeasures.computeMeasures(rows, measures, source));
+    if (result.subsetSource() != null && SavedView.hasRules(view)) {
+      var _ = findViewSubsets(session, result, view, catalog, counter);
+    }
+    return null;
+  }
+
+  /**
+   * A saved result keeps its value, unless that hides it and its source can be checked again.
+   *
+   * @param subsets null if the sites have counted none
+   */
+  private @Nullable Long findMaxDisclosedCount(
+      Context context,
+      String resultId,
+      Result result,
+      ResultStore.@Nullable Lease retained,
+      @Nullable ItemsetTable subsets) {
+    DisclosurePolicy policy = services.disclosure();
+    if (Documents.isSavedResultId(resultId)) {
+      SavedResults.StoredResult stored = saved.readStoredResult(resultId);
+      SavedScopes.updateFlag(policy, context, stored.description(), stored.maxDisclosedCount());
+      if (retained == null || !SavedScopes.isFlagged(stored.description())) {
+        return stored.maxDisclosedCount();
+      }
+      if (result.subsetSource() instanceof Result.StoredSubsets(ResultRows rows)
+          && rows.readTable().hasIntervals()) {
+        return stored.maxDisclosedCount();
+      }
+    }
+    if (Requests.findToken(context).isEmpty()) {
+      return null;
+    }
+    long maxCount = SavedScopes.findMaxDisclosedCount(policy, context, requireNonNull(retained));
+    return result.subsetSource() instanceof Result.SiteSubsets sites
+            && requireNonNull(subsets).hasIntervals()
+        ? Math.min(maxCount, SavedScopes.findMaxCountOfSubsets(policy, context, sites))
+        : maxCount;
   }
 
   /** Fails if {@code view} is one of rules that are refused, because it could never be read. */
@@ -444,8 +462,12 @@ public final class SavedResultEndpoints {
             .allMatch(answer ->
                 disclosure.permitsThreshold(
                     answer.path("minCount").asLong(), answer.path("basketCount").asLong()));
-    return permitted && !SavedScopes.isHidden(description, disclosure)
-        ? Optional.of(description)
-        : Optional.empty();
+    if (!permitted
+        || SavedScopes.isHidden(
+            services.disclosure(), context, description, stored.maxDisclosedCount())) {
+      return Optional.empty();
+    }
+    SavedScopes.updateFlag(services.disclosure(), context, description, stored.maxDisclosedCount());
+    return Optional.of(description);
   }
 }

@@ -1,10 +1,14 @@
 package io.bordermine.coordinator.api.endpoints;
 
+import com.google.protobuf.ByteString;
 import io.bordermine.coordinator.DocumentStore;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.admission.ResourceLimit;
+import io.bordermine.coordinator.api.disclosure.DisclosurePolicy;
+import io.bordermine.coordinator.api.disclosure.SavedScopes;
 import io.bordermine.coordinator.api.documents.Documents;
 import io.bordermine.coordinator.api.documents.ScopeRequest;
+import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultArchive;
 import io.bordermine.coordinator.results.ResultStore;
@@ -12,10 +16,14 @@ import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.analysis.ItemView;
+import io.javalin.http.Context;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +52,8 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
    * @param view the type of rows and the download parameters that clients show it with
    * @param viewMatches keeps the rows of {@code view} independent of later catalogs
    * @param measureBytes the size of the {@link SavedMeasures} that precede the rows, if any
+   * @param maxDisclosedCount analysts may not read it at a higher setting; null if it was saved
+   *     without a token, or by a release up to 0.5.0, which ignores the field
    */
   public record StoredResult(
       int version,
@@ -52,14 +62,34 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
       @Nullable String authorSerial,
       @Nullable JsonNode view,
       SavedView.@Nullable StoredMatches viewMatches,
-      @Nullable Integer measureBytes) {
+      @Nullable Integer measureBytes,
+      @Nullable Long maxDisclosedCount) {
     int getMeasureBytes() {
       return measureBytes == null ? 0 : measureBytes;
     }
 
     StoredResult withMeasureBytes(int byteCount) {
       return new StoredResult(
-          version, sourceResultId, description, authorSerial, view, viewMatches, byteCount);
+          version,
+          sourceResultId,
+          description,
+          authorSerial,
+          view,
+          viewMatches,
+          byteCount,
+          maxDisclosedCount);
+    }
+
+    public StoredResult withMaxDisclosedCount(@Nullable Long maxCount) {
+      return new StoredResult(
+          version,
+          sourceResultId,
+          description,
+          authorSerial,
+          view,
+          viewMatches,
+          measureBytes,
+          maxCount);
     }
 
     public StoredResult {
@@ -113,6 +143,24 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
         .findFirst();
   }
 
+  /** Fails with {@code PERMISSION_DENIED} unless the token may read the result of {@code lease}. */
+  void checkReadable(
+      DisclosurePolicy policy, Context context, String resultId, ResultStore.Lease lease) {
+    if (!Documents.isSavedResultId(resultId)) {
+      SavedScopes.checkSource(policy, context, lease);
+    } else if (!policy.getDisclosure(context).equals(Disclosure.UNRESTRICTED)) {
+      SavedScopes.checkVisible(
+          policy,
+          context,
+          JsonMapper.shared().readTree(lease.getDescription()),
+          readStoredResult(resultId).maxDisclosedCount());
+    }
+  }
+
+  StoredResult readStoredResult(String resultId) {
+    return decodeDocument(findDocument(resultId).orElseThrow(() -> createExpiredError(resultId)));
+  }
+
   /** Returns the catalog that filters and names the rows of the result {@code resultId}. */
   ItemCatalog selectCatalog(String resultId, ResultStore.Lease lease, ItemCatalog currentCatalog) {
     Result result = lease.getResult();
@@ -123,9 +171,7 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
     if (!Documents.isSavedResultId(resultId)) {
       return catalog;
     }
-    SavedView.StoredMatches matches =
-        decodeDocument(findDocument(resultId).orElseThrow(() -> createExpiredError(resultId)))
-            .viewMatches();
+    SavedView.StoredMatches matches = readStoredResult(resultId).viewMatches();
     return matches == null
         ? catalog
         : catalog.withFixedMatches(matches.decodeMatches(result.rows().itemNames()));
@@ -186,18 +232,48 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
   }
 
   SavedMeasures readMeasures(String resultId, ClientConnection connection) {
-    DocumentStore.Document document =
-        findDocument(resultId).orElseThrow(() -> createExpiredError(resultId));
+    byte[] bytes =
+        readMeasureBytes(
+            findDocument(resultId).orElseThrow(() -> createExpiredError(resultId)), connection);
+    try {
+      return bytes.length == 0 ? SavedMeasures.NONE : SavedMeasures.decodeMeasures(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  byte[] readMeasureBytes(DocumentStore.Document document, ClientConnection connection) {
     int byteCount = decodeDocument(document).getMeasureBytes();
     if (byteCount == 0) {
-      return SavedMeasures.NONE;
+      return new byte[0];
     }
     // An itemset takes at least 10 bytes there.
     connection.getMemory().addBytes(SiteMeasures.BYTES_PER_ROW / 10 * byteCount);
     try (InputStream input = openAttachment(document)) {
-      return SavedMeasures.decodeMeasures(input.readNBytes(byteCount));
+      return input.readNBytes(byteCount);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Stores {@code document} again with the same id and rows, but with other {@code measures}. */
+  DocumentStore.Document replaceMeasures(
+      DocumentStore.Document document, StoredResult stored, byte[] measures)
+      throws IOException, InterruptedException, ExecutionException {
+    var replacement =
+        new DocumentStore.Document(
+            document.name(),
+            document.version(),
+            document.id(),
+            ByteString.copyFrom(Documents.encodeContent(stored.withMeasureBytes(measures.length))),
+            UUID.randomUUID().toString());
+    try (InputStream rows = openArchive(document, decodeDocument(document).getMeasureBytes())) {
+      return store
+          .restoreDocument(
+              replacement,
+              new SequenceInputStream(new ByteArrayInputStream(measures), rows),
+              /* replace= */ true)
+          .get();
     }
   }
 

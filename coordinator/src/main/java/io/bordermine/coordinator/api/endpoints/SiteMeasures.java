@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.admission.RequestMemory;
+import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.core.BordermineException;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 
 /**
@@ -96,7 +96,7 @@ record SiteMeasures(
   private QueryEngine.ItemsetCounts fetchMeasure(
       List<List<String>> itemsets, QueryEngine.Measure measure) {
     ClientConnection connection = ClientConnection.of(context);
-    UnaryOperator<QueryEngine.ItemsetCounts> mask =
+    Permit permit =
         services.disclosure().checkSubsets(context, lease.getResult(), baskets.scope(), timeout);
     var request =
         new QueryEngine.CountRequest(
@@ -109,9 +109,12 @@ record SiteMeasures(
             null,
             measure);
     QueryEngine.ItemsetCounts counts =
-        connection.awaitEngine(services.engine().countItemsets(request), onIdle);
+        permit.hideSummedSites(
+            request,
+            connection.awaitEngine(services.engine().countItemsets(request), onIdle),
+            null);
     // The sums cannot omit a site that has returned since the check.
-    mask.apply(counts)
+    counts
         .countsBySite()
         .forEach((site, shown) -> {
           if (shown.basketCountBounds().computeWidth() > 0

@@ -36,7 +36,8 @@ record SubsetCounter(ApiServices services, Context context, Disclosure disclosur
                       QueryEngine.AllowLag.UNREACHABLE,
                       () ->
                           Duration.ofNanos(Math.max(1_000_000, deadlineNanos - System.nanoTime())),
-                      services.disclosure().checkSubsets(context, result, sites.scope(), timeout),
+                      services.disclosure().checkSubsets(context, result, sites.scope(), timeout)
+                          ::hideUncheckedSites,
                       services.disclosure().getStrictestDisclosure(context),
                       result.rows().exact())
                   .countItemsets(itemsets, sites.scope(), sites.getCut());

@@ -3,7 +3,6 @@ package io.bordermine.coordinator.api.endpoints;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.api.delivery.PageRequest;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
-import io.bordermine.coordinator.api.disclosure.Permit;
 import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.coordinator.results.Result;
@@ -64,17 +63,14 @@ public record SubstitutesEndpoint(ApiServices services, String coordinatorId) {
 
     Answer queryItems() {
       services.results().checkCapacity(connection.getClientId(), request.view());
-      Permit permit = checkRequest(request.scope());
+      checkRequest(request.scope());
       AnswerQueue answers = new AnswerQueue(services.pendingAnswers(), stages);
       Cancellable query =
           services
               .engine()
               .submitQuery(request.toEngineQuery(request.scope(), getRemainingTime()), answers);
       try (answers) {
-        Answer answer = answers.awaitAnswer(stream);
-        services.scopes().checkNoRepeatedChange(request.scope());
-        permit.checkAnswer(answer);
-        return answer;
+        return discloseAnswer(answers.awaitAnswer(stream), request.scope());
       } finally {
         query.cancel();
       }

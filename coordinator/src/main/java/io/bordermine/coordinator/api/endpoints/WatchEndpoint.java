@@ -11,6 +11,7 @@ import io.bordermine.coordinator.api.documents.ResolvedScope;
 import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.QueryParameters;
 import io.bordermine.coordinator.api.http.RequestParameters;
+import io.bordermine.coordinator.api.http.StageTimer;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultStore;
@@ -25,6 +26,7 @@ import io.bordermine.server.ErrorResponses;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -158,13 +160,14 @@ public record WatchEndpoint(ApiServices services) {
 
     /** Returns the writes for {@code answer}. They may block, so they do not refer to it. */
     private Runnable prepareOutput(
-        @Nullable Answer answer,
+        @Nullable Answer received,
         ResolvedScope scope,
         Permit permit,
         ResultWorkspace.Session session) {
-      if (answer == null) {
+      if (received == null) {
         return () -> {};
       }
+      Answer answer = withholdSites(received, scope, permit);
       List<String> unreachableSites = answer.unreachableSites();
       // An answer that is neither exact nor converged is a proven set.
       boolean exact = answer.isExact() || !answer.converged();
@@ -256,6 +259,26 @@ public record WatchEndpoint(ApiServices services) {
         stream.reportAwaitedSites(AwaitedSites.NONE);
         stream.writeLine(line, tables);
       };
+    }
+
+    private Answer withholdSites(Answer answer, ResolvedScope scope, Permit permit) {
+      if (answer.partialSites().isEmpty()
+          || request.allowLag() != QueryEngine.AllowLag.UNREACHABLE) {
+        return answer;
+      }
+      if (lastUnreachableSites != null) {
+        permit.renew();
+      }
+      var query =
+          new QueryEngine.Query(
+              request.threshold(),
+              request.allowLag(),
+              ChronoUnit.FOREVER.getDuration(),
+              /* exactOnly= */ true,
+              /* stopWhenConverged= */ true,
+              scope.engineScope(),
+              QueryEngine.Restriction.NONE);
+      return services.createFilter(permit, stream, new StageTimer()).withholdSites(query, answer);
     }
 
     private Comparison compareAnswer(
