@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Expected to fail: a result within {@code maxResultItemsets} is answered. */
+/** A result within {@code maxResultItemsets} is answered. */
 class FalseRefusalTest extends SimulatedClusterTest {
   private void startSites(int siteCount) {
     var settings = EngineSettings.create(false, 20_000, EngineSettings.DEFAULT_ALPHA);
@@ -66,7 +66,22 @@ class FalseRefusalTest extends SimulatedClusterTest {
             .mapToObj(item -> "20x i" + item)
             .collect(Collectors.joining(" / ")));
     client.insertBatch(1, "3x " + createBundle(itemCount));
+    assertEquals(itemCount, runQuery(20).getCounts().size());
+  }
+
+  /** Only one site has long baskets, but the same quota for every small site exceeds minCount. */
+  @Test
+  void longBasketsAtOneOfManySmallSitesRefuseNoSmallResult() {
+    int itemCount = 2100;
+    startSites(6);
+    client.insertBatch(
+        0,
+        IntStream.range(0, itemCount)
+            .mapToObj(item -> "20x i" + item)
+            .collect(Collectors.joining(" / ")));
+    IntStream.range(1, 6).forEach(site -> client.insertBatch(site, "5x tea"));
+    client.insertBatch(1, "3x " + createBundle(itemCount));
     assertRefused(20, "more candidates than a site can report");
-    abort("known bug O749: a result of 2,100 itemsets is refused");
+    abort("known bug O749: a result of 2,101 itemsets is refused");
   }
 }

@@ -3,7 +3,6 @@ package io.bordermine.systemtests.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
@@ -340,9 +339,27 @@ class TierMemoryTest extends SimulatedClusterTest {
     runSeconds(1);
     client.expireBatch(0, batchId);
     client.insertBatch(1, "300x " + SALE);
-    assertEquals(ErrorCode.OVERLOADED.name(), awaitOutcome(sendQuery(minCount, Set.of())));
+    assertEquals(EXACT, awaitOutcome(sendQuery(minCount, Set.of())));
     assertEquals(Set.of(EXACT), Set.copyOf(watchOutcomes));
-    abort("known bug O73: the tier of the watch leaves the query no memory");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200, 50})
+  void buildThatAPausedSiteBlocksEvictsNoTierInUse(long minCount) {
+    startSites(2, 4 << 20, "10000x tea");
+    String batchId = client.insertBatch(0, "300x " + createBundle(15));
+    assertEquals(EXACT, awaitOutcome(sendQuery(200, Set.of())));
+    client.expireBatch(0, batchId);
+    client.insertBatch(1, minCount * 3 / 2 + "x " + SALE);
+    assertEquals(EXACT, awaitOutcome(sendQuery(5000, Set.of())));
+    cluster.sites.getFirst().nodes().forEach(copy -> copy.machine.pause());
+    var _ = sendQuery(minCount, Set.of(), QueryEngine.AllowLag.SLOW);
+    List<CompletableFuture<String>> outcomes = new ArrayList<>();
+    for (int second = 0; second < 20; second++) {
+      outcomes.add(sendQuery(5000, Set.of(), QueryEngine.AllowLag.UNREACHABLE));
+      runSeconds(1);
+    }
+    outcomes.forEach(outcome -> assertEquals(EXACT, awaitOutcome(outcome)));
   }
 
   @Test
@@ -393,21 +410,19 @@ class TierMemoryTest extends SimulatedClusterTest {
     assertEquals(ErrorCode.SITE_UNREACHABLE.name(), awaitOutcome(sendQuery(20, Set.of())));
   }
 
-  /** Expected to fail: the fork evicts its parent before it is refused. */
-  @Test
-  void refusedForkKeepsTheVectorOfAnAbsentSite() {
+  /** After a silence of 0 s, the site is not yet known to be unreachable. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void refusedForkKeepsTheVectorOfAnAbsentSite(int silentSeconds) {
     startSites(2, 4 << 20, "1000x tea");
     client.insertBatch(0, "30x " + createBundle(16).replace('i', 's'));
     client.insertBatch(1, "600x " + createBundle(15));
     assertEquals(EXACT, awaitOutcome(sendQuery(500, Set.of())));
     cluster.sites.get(1).nodes().forEach(copy -> copy.machine.crash());
-    runSeconds(12);
+    runSeconds(silentSeconds);
     assertEquals(ErrorCode.RESULT_TOO_LARGE.name(), awaitOutcome(sendQuery(20, Set.of())));
     runSeconds(2);
-    assertEquals(
-        ErrorCode.SITE_UNREACHABLE.name(),
-        awaitOutcome(sendQuery(500, Set.of(), QueryEngine.AllowLag.UNREACHABLE)));
-    abort("known bug O62: a query that was exact beside the absent site no longer is");
+    assertEquals(EXACT, awaitOutcome(sendQuery(500, Set.of(), QueryEngine.AllowLag.UNREACHABLE)));
   }
 
   @Test

@@ -36,6 +36,10 @@ public final class StepPlanner {
   private static final double MIN_QUOTA_FRACTION = 0.05;
 
   private static final int HIGHEST_MIN_QUOTA = 16;
+
+  /** After a refusal. A higher one would have many sites count a hopeless plan again. */
+  private static final int HIGHEST_RAISED_MIN_QUOTA = 64;
+
   private static final double QUOTA_SEARCH_RATIO = 0.95;
 
   /** Without any margin, each new batch would lift a few more candidates to the threshold. */
@@ -69,7 +73,8 @@ public final class StepPlanner {
    * @param widening the changes of the absent sites that the tier has not counted
    * @param windowSizes the baskets of each site
    * @param maxMarginPolls the most joins that one step polls only for the margin, the highest first
-   * @param maxExpansions the most itemsets that one step expands
+   * @param maxExpansions the most itemsets that one step expands; 0 after a site has refused a
+   *     single one, and negative after it has also refused a higher quota
    * @param siteCapacity the plan size up to which the sites have memory for a margin
    * @param itemRanks the order of the items that another tier of the same scope tracks
    * @param inheritedSize the itemsets below this plan index were polled for earlier goals
@@ -174,7 +179,7 @@ public final class StepPlanner {
           : new Complete(minCount, basketCount);
     }
     if (reservedCount > MAX_QUOTA_FRACTION * minCount) {
-      if (goal.maxExpansions() == 0) {
+      if (goal.maxExpansions() <= 0) {
         return describeRefusal();
       }
       double support = Math.min(goal.support(), Floor.toSupport(minCount, basketCount));
@@ -297,10 +302,7 @@ public final class StepPlanner {
   private int selectMinQuota(double quotaSupport) {
 
     boolean sizesKnown = !layout.space().scope().limitsBaskets();
-    long[] quotas =
-        Arrays.stream(goal.windowSizes())
-            .map(size -> sizesKnown ? Plan.computeQuota(quotaSupport, 0, size) : 0)
-            .toArray();
+    long[] quotas = computeLowestQuotas(quotaSupport, 0);
     int minQuota =
         sizesKnown
             ? Math.clamp(Arrays.stream(quotas).max().orElse(0) / 2, 0, HIGHEST_MIN_QUOTA)
@@ -309,6 +311,46 @@ public final class StepPlanner {
       minQuota--;
     }
     return minQuota;
+  }
+
+  /** The baskets in the scope of a predicate are unknown. */
+  private long[] computeLowestQuotas(double quotaSupport, int minQuota) {
+    return Arrays.stream(goal.windowSizes())
+        .map(size ->
+            layout.space().scope().limitsBaskets()
+                ? minQuota
+                : Math.max(minQuota, Plan.computeQuota(quotaSupport, 0, size)))
+        .toArray();
+  }
+
+  /**
+   * Gives the smallest sites what is left of the quotas, because a few long baskets can lift all
+   * their subsets above a small quota. Refuses the goal if none is left.
+   */
+  private Decision raiseMinQuota() {
+    long[] quotas = computeLowestQuotas(plan.getQuotaSupport(), plan.getMinQuota());
+    double freeCount =
+        MAX_NEW_QUOTA_FRACTION * Math.min(minCount, computeSupportCount())
+            - allowedWidth
+            - layout.getPresentQuotaSum();
+    int minQuota = HIGHEST_RAISED_MIN_QUOTA;
+    while (minQuota > 0 && sumIncreases(quotas, minQuota) > freeCount) {
+      minQuota--;
+    }
+    if (sumIncreases(quotas, minQuota) == 0 || plan.getQuotaSupport() == 0) {
+      return describeRefusal();
+    }
+    // Versions with one quota support are taken to have the same quotas.
+    double quotaSupport = Math.nextDown(plan.getQuotaSupport());
+    return new Step(
+        new PlanDelta(
+            quotaSupport,
+            List.of(),
+            new long[0],
+            new int[0],
+            goal.tierId(),
+            minQuota,
+            PlanScope.ALL));
   }
 
   private static long sumIncreases(long[] quotas, int minQuota) {
@@ -357,7 +399,7 @@ public final class StepPlanner {
         selection.minBound() > marginBound
             || marginSize > Math.max(MIN_MARGIN_BUDGET, frequentCount + requiredSize - plan.size())
             || plan.size() + joins.size() > maxSizeWithMargin
-            || goal.maxExpansions() == 0;
+            || goal.maxExpansions() <= 0;
     if (marginOmitted && snapshot.getPollableBound() < requiredBound && !early.areDue()) {
       // Otherwise each decision would find a few more early polls, and the steps would never end.
       return new Complete(minCount, basketCount);
@@ -448,8 +490,8 @@ public final class StepPlanner {
     if (items.isEmpty() && keys.length == 0 && expanded.length == 0) {
       return new Complete(minCount, basketCount);
     }
-    if (goal.maxExpansions() == 0) {
-      return describeRefusal();
+    if (goal.maxExpansions() <= 0) {
+      return goal.maxExpansions() == 0 ? raiseMinQuota() : describeRefusal();
     }
     if (plan.getItemNames().size() + items.size()
         > Math.min(ExcessTable.MAX_ITEM_COUNT, settings.maxTrackedItemsets())) {

@@ -285,7 +285,8 @@ public final class Growth {
     if (!(outcome.decision() instanceof StepPlanner.Step step)) {
       phase = new Idle();
       maxExpansions = MAX_EXPANSIONS;
-    } else if (step.delta().quotaSupport() != counts.getSettled().quotaSupport()) {
+    } else if (maxExpansions > 0
+        && step.delta().quotaSupport() != counts.getSettled().quotaSupport()) {
       predictStep(step.delta(), goal, strategy);
     } else if (maxExpansions < MAX_EXPANSIONS) {
       prepareStep(step::delta);
@@ -515,8 +516,9 @@ public final class Growth {
       if (refusal.getReason() == RefusalReason.TOO_MANY_CANDIDATES) {
         preparing.call().cancel();
         // Predicted supersets may have added to the planned expansions.
-        maxExpansions = Math.min(maxExpansions, expansionCount);
-        maxExpansions = maxExpansions < STEP_RATIO ? maxExpansions / 2 : maxExpansions / STEP_RATIO;
+        int refusedCount = Math.min(maxExpansions, expansionCount);
+        maxExpansions =
+            maxExpansions == 0 ? -1 : refusedCount / (refusedCount < STEP_RATIO ? 2 : STEP_RATIO);
         phase = new Idle();
       } else {
         preparing.call().removeSite(site);
@@ -564,7 +566,7 @@ public final class Growth {
     if (phase instanceof Preparing preparing
         && preparing.barrier().isPassed(priority, this::isOverdue)) {
       // One dense part of the plan must not make all later steps small.
-      maxExpansions = Math.min(MAX_EXPANSIONS, STEP_RATIO * maxExpansions);
+      maxExpansions = Math.clamp((long) STEP_RATIO * maxExpansions, 1, MAX_EXPANSIONS);
       timer.endStage("all prepared");
       advancer.markPrepared(preparing.plan().getVersion());
       startVersion(preparing.plan(), NO_ESTIMATES, Optional.of(preparing.call()));

@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.engine.policy;
 
 import io.bordermine.coordinator.engine.context.EngineSettings;
+import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.TierStatistics;
 import java.util.List;
@@ -72,14 +73,19 @@ record BackgroundPolicy(List<TierView> tiers, ClusterView cluster, EngineSetting
   }
 
   private boolean isOversized(TierView tier) {
+    return hasManyObsoleteItemsets(tier, settings.tuning())
+        || (tier.deltaCount() > settings.tuning().maxDeltaCount()
+            && tier.findCurrentStatistics().isPresent());
+  }
+
+  static boolean hasManyObsoleteItemsets(TierView tier, EngineTuning tuning) {
     return tier.findCurrentStatistics()
         .filter(statistics ->
-            tier.deltaCount() > settings.tuning().maxDeltaCount()
-                || statistics.planSize()
-                    > settings.tuning().minObsoleteItemsets()
-                        + MAX_SIZE_RATIO_INCREASE
-                            * tier.freshSizeRatio()
-                            * (statistics.countFrequent(tier.support()) + 1))
+            statistics.planSize()
+                > tuning.minObsoleteItemsets()
+                    + MAX_SIZE_RATIO_INCREASE
+                        * tier.freshSizeRatio()
+                        * (statistics.countFrequent(tier.support()) + 1))
         .isPresent();
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides whether a tier's next plan fits beside the other tiers, at the coordinator and at each
@@ -63,11 +64,34 @@ public record MemoryPolicy(
    * the tiers in use and those with an irreplaceable vector leave too little memory.
    */
   public Optional<List<TierView>> selectVictims(TierView tier, int planSize) {
+    return selectVictims(tier, planSize, _ -> false);
+  }
+
+  /**
+   * Does the same, but also takes the tiers in use that {@code build} covers and whose itemsets are
+   * largely obsolete. A watch would never leave one idle.
+   */
+  public Optional<List<TierView>> selectObsoleteVictims(
+      TierView build, int planSize, BuildHistory history) {
+    return selectVictims(
+        build,
+        planSize,
+        other ->
+            other.isServing()
+                && other.absentSequenceSum() == 0
+                && build.coversTier(other)
+                && (history.needsRebuild(other.space())
+                    || BackgroundPolicy.hasManyObsoleteItemsets(other, tuning)));
+  }
+
+  private Optional<List<TierView>> selectVictims(
+      TierView tier, int planSize, Predicate<TierView> isObsolete) {
     List<TierView> others = new ArrayList<>(tiers);
     others.removeIf(other -> other.id() == tier.id());
     List<TierView> candidates =
         others.stream()
-            .filter(other -> !other.wasUsedWithin(EvictionPolicy.MIN_IDLE_TIME))
+            .filter(other ->
+                !other.wasUsedWithin(EvictionPolicy.MIN_IDLE_TIME) || isObsolete.test(other))
             .filter(other ->
                 other.getRole() == TierRole.SCOPED || getSize(other) > tuning.largePlanSize())
             .sorted(

@@ -112,7 +112,8 @@ public record TierView(
             .noneMatch(other -> other.id != id && other.isServing() && other.coversTier(this));
   }
 
-  boolean coversTier(TierView other) {
+  /** Returns whether it has the space, the thresholds and the absent sites of {@code other}. */
+  public boolean coversTier(TierView other) {
     return space.equals(other.space)
         && support <= other.support
         && absentSequenceSum >= other.absentSequenceSum;

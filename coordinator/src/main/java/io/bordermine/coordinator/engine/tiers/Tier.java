@@ -84,6 +84,12 @@ public final class Tier implements PersistentTier {
   private @Nullable Threshold awaitedThreshold;
   private long backoffEndNanos;
 
+  /** The tier in service whose vectors this fork has, and whose memory it has taken. */
+  private @Nullable TierDescription evictedParent;
+
+  /** Whether this build takes no predicted step, so that every site counts before it is large. */
+  boolean isCautious;
+
   /** Until a decision finds no step for them. */
   private JoiningExcesses joiningExcesses = JoiningExcesses.NONE;
 
@@ -168,6 +174,44 @@ public final class Tier implements PersistentTier {
 
   void raiseSupport(double newSupport) {
     support = newSupport;
+  }
+
+  /** Returns whether it has started from the empty plan, and every site has counted a step. */
+  boolean isCountedByAllSites() {
+    return firstOrdinal == 0
+        && !counts.getSettled().isEmpty()
+        && totals.incompleteCount() == 0
+        && !hasUnreachableSite();
+  }
+
+  private boolean hasUnreachableSite() {
+    return counts.getContributions().keySet().stream().anyMatch(Site::isUnreachable);
+  }
+
+  /** Records that {@code victim} is about to be discarded for this tier's step. */
+  void recordEviction(Tier victim) {
+    if (firstOrdinal > 0
+        && victim.isServing()
+        && createView().coversTier(victim.createView())
+        && (evictedParent == null || victim.support < evictedParent.support())) {
+      evictedParent = victim.describe();
+    }
+  }
+
+  /**
+   * Puts a failed fork into service at the support of the parent that it has evicted, if a site
+   * could not count that tier again now. Returns whether it has.
+   */
+  boolean replaceEvictedParent() {
+    if (evictedParent == null
+        || isServing()
+        || (totals.incompleteCount() == 0 && !hasUnreachableSite())) {
+      return false;
+    }
+    state = state.moveTo(TierState.SERVING);
+    support = evictedParent.support();
+    freshSizeRatio = evictedParent.freshSizeRatio();
+    return true;
   }
 
   /** Returns the limit that growth has met since the policy's last decision. */

@@ -458,7 +458,7 @@ public final class TierManager {
   /** Grants a step its memory if it fits. Only for a query are idle tiers discarded. */
   private void reserveMemory(Tier tier) {
     if (tier.memory.hasTimedOut() && !tier.isServing()) {
-      discardTier(tier, "the tiers in use leave no memory for it");
+      abandonTier(tier, "the tiers in use leave no memory for it");
       return;
     }
     Optional<List<TierView>> victims =
@@ -469,10 +469,26 @@ public final class TierManager {
             .findFirst();
     if (victims.isEmpty() && tier.memory.isStalled() && tier.isStepAwaited()) {
       // A build holds its cut, so only a new one can tell whether the current baskets fit.
-      discardTier(tier, "its build has stalled without memory");
+      abandonTier(tier, "its build has stalled without memory");
       return;
     }
+    if (victims.isEmpty() && !tier.isServing() && tier.isStepAwaited()) {
+      victims = selectObsoleteVictims(tier);
+      if (victims.isPresent() && !tier.isCountedByAllSites()) {
+        victims = Optional.empty();
+        if (!tier.isCautious) {
+          // The queries of a tier in use would lose their answers to a build that a site blocks.
+          discardTier(tier, "only a cautious build may evict the obsolete itemsets in its way");
+          SearchSpace space = tier.getCounts().getSpace();
+          startTier(createEmptyCounts(space, tier.getSupport()), tier.getSupport(), false)
+                  .isCautious =
+              true;
+          return;
+        }
+      }
+    }
     victims.ifPresent(selected -> {
+      selected.forEach(view -> tier.recordEviction(getTier(view.id())));
       selected.forEach(view -> discardTier(getTier(view.id()), "a query needs its memory"));
       tier.growth.grantMemory(selected.isEmpty() ? Duration.ZERO : RELEASE_DELAY);
       chargeTiers();
@@ -485,14 +501,28 @@ public final class TierManager {
     if (tier.isServing() && addedCount <= context.tuning().largePlanSize() / SMALL_STEP_DIVISOR) {
       return Optional.of(List.of());
     }
-    return new MemoryPolicy(
-            tiers.values().stream().map(Tier::createView).toList(),
-            tiers.values().stream()
-                .collect(Collectors.toMap(Tier::getId, other -> other.growth.getReservedSize())),
-            observer.getSiteCapacity(),
-            context.tuning())
+    return createMemoryPolicy()
         .selectVictims(tier.createView(), planSize)
         .filter(victims -> fitsInAccount(tier, planSize, victims));
+  }
+
+  private Optional<List<TierView>> selectObsoleteVictims(Tier build) {
+    return build.growth.getRequestedSize().stream()
+        .mapToObj(planSize ->
+            createMemoryPolicy()
+                .selectObsoleteVictims(build.createView(), planSize, history)
+                .filter(victims -> fitsInAccount(build, planSize, victims)))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  private MemoryPolicy createMemoryPolicy() {
+    return new MemoryPolicy(
+        tiers.values().stream().map(Tier::createView).toList(),
+        tiers.values().stream()
+            .collect(Collectors.toMap(Tier::getId, other -> other.growth.getReservedSize())),
+        observer.getSiteCapacity(),
+        context.tuning());
   }
 
   /** The other users of the heap soon end, so a step waits for them and evicts no further tier. */
@@ -602,7 +632,7 @@ public final class TierManager {
       case TierAction.Refresh refresh -> requestRefresh(getTier(refresh.tierId()));
       case TierAction.Refuse refuse -> onRefusal.accept(refuse.demand(), refuse.error());
       case TierAction.RaiseSupport raise -> getTier(raise.tierId()).raiseSupport(raise.support());
-      case TierAction.Discard discard -> discardTier(getTier(discard.tierId()), discard.reason());
+      case TierAction.Discard discard -> abandonTier(getTier(discard.tierId()), discard.reason());
     }
   }
 
@@ -638,17 +668,29 @@ public final class TierManager {
     startTier(counts, fork.support(), fork.countedAhead());
   }
 
-  private void startTier(TierCounts counts, double support, boolean countedAhead) {
+  private Tier startTier(TierCounts counts, double support, boolean countedAhead) {
     context.metrics().tierConstructions().increment();
-    addTier(
-        new TierDescription(
-            context.runtime().random().nextLong() | 1,
-            TierState.BUILDING,
-            support,
-            countedAhead,
-            0),
-        counts);
+    Tier tier =
+        addTier(
+            new TierDescription(
+                context.runtime().random().nextLong() | 1,
+                TierState.BUILDING,
+                support,
+                countedAhead,
+                0),
+            counts);
     updateAbsentItemBounds();
+    return tier;
+  }
+
+  /** Discards a tier whose sums are valid, unless it has the last vectors of an evicted one. */
+  private void abandonTier(Tier tier, String reason) {
+    if (tier.replaceEvictedParent()) {
+      LOGGER.info("A fork serves instead of its evicted parent: {}", reason);
+      context.onProgress().run();
+    } else {
+      discardTier(tier, reason);
+    }
   }
 
   private void discardTier(Tier tier, String reason) {
@@ -742,7 +784,9 @@ public final class TierManager {
     public StepStrategy selectStrategy(Tier tier) {
       SearchSpace space = tier.getCounts().getSpace();
       boolean isScoped = tier.getRole() == TierRole.SCOPED;
-      if (!history.allowsPrediction(space) || (tier.isServing() && !isScoped)) {
+      if (!history.allowsPrediction(space)
+          || (tier.isCautious && !tier.isServing())
+          || (tier.isServing() && !isScoped)) {
         return StepStrategy.CAUTIOUS;
       }
       boolean isNew = !tier.isServing();
