@@ -10,6 +10,7 @@ import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.site.border.resources.ProcessMemory;
@@ -119,6 +120,29 @@ class PackedCopiesTest {
     copy.registerCopies(5, 0);
     copy.simulation.runFor(Duration.ofSeconds(3));
     assertEquals(2 << 20, copy.heartbeats.getLast().getCopies(0).getItemsetCapacity());
+  }
+
+  /** Each refresh changes 500,000 counts, whose report takes 8 MB. */
+  @Test
+  void repeatedRefreshesKeepOnlyTheChangesThatFit() {
+    otherCopies.setByteCount(0);
+    long keptBytes = 0;
+    for (int index = 0; index < 4; index++) {
+      TestCoordinator copy = addCopy(10);
+      assertTrue(countPairs(copy).hasReply());
+      SitePosition from = copy.log.getHead();
+      copy.log.insertBatch(nCopies(10, Set.copyOf(ITEMS)));
+      Plan plan = createPairStep(copy).plan();
+      Reply first = copy.requestReply(copy.createRefresh(plan, from, copy.log.getHead()));
+      copy.requestReply(copy.createRefresh(plan, from, copy.log.getHead()));
+      long countedBaskets = copy.getCounter("bordermine.border.updated.baskets");
+      Reply last = copy.requestReply(copy.createRefresh(plan, from, copy.log.getHead()));
+      assertEquals(first.getCounts(), last.getCounts());
+      boolean isKept = countedBaskets == copy.getCounter("bordermine.border.updated.baskets");
+      keptBytes += isKept ? 8_000_000 : 0;
+    }
+    assertEquals(16_000_000, keptBytes);
+    assertEquals(keptBytes, memory.getAccount().getTotalBytes() - memory.getTierBytes(), 100_000.0);
   }
 
   @Test

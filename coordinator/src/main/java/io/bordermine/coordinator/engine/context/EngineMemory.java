@@ -3,13 +3,15 @@ package io.bordermine.coordinator.engine.context;
 import io.bordermine.runtime.MemoryAccount;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A leader's part of the process's account: its tiers and the vectors that it decodes. */
+/** A leader's part of the process's account: its tiers, predictions and decoded vectors. */
 public final class EngineMemory {
   private final MemoryAccount account;
   private final EngineTuning tuning;
   private final MemoryAccount.Budget tierMemory;
   private final MemoryAccount.Budget decodingMemory;
+  private final MemoryAccount.Budget predictionMemory;
 
   // Each has its own share of the free bytes, so no tier waits for a much larger one.
   private final DecodingQueue smallQueue = new DecodingQueue(() -> getFreeBytes() / 8);
@@ -21,6 +23,7 @@ public final class EngineMemory {
     this.tuning = tuning;
     tierMemory = account.createBudget(tuning.memoryBytes());
     decodingMemory = account.createBudget(tuning.memoryBytes());
+    predictionMemory = account.createBudget(tuning.memoryBytes());
   }
 
   /** Records the heap of all tiers, including that which their steps have been granted. */
@@ -31,6 +34,13 @@ public final class EngineMemory {
   /** Returns by how much the tiers may grow. Decoding is left out, because it yields to them. */
   public long getFreeBytes() {
     return account.getFreeBytesWithout(decodingMemory);
+  }
+
+  /** Returns null if {@code byteCount} does not fit. A step then does without its prediction. */
+  public MemoryAccount.@Nullable Reservation tryReservePrediction(long byteCount) {
+    return byteCount <= getFreeBytes()
+        ? predictionMemory.reserveBytes(new Object(), byteCount)
+        : null;
   }
 
   /**

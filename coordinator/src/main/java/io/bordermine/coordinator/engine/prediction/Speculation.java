@@ -8,9 +8,11 @@ import io.bordermine.coordinator.engine.sites.Call;
 import io.bordermine.coordinator.engine.sites.RequestDispatcher;
 import io.bordermine.coordinator.engine.sites.Site;
 import io.bordermine.protocol.ScopeCodec;
+import io.bordermine.protocol.VectorCodec;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SampleTask;
+import io.bordermine.runtime.MemoryAccount;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -53,6 +55,9 @@ public final class Speculation {
   /** The heap that one itemset of one sample takes until the samples are added. */
   private static final int BYTES_PER_SAMPLED_ITEMSET = 24;
 
+  /** The same for decoding one sample, or for selecting and linking the predicted itemsets. */
+  private static final int BYTES_PER_PREDICTED_ITEMSET = 48;
+
   /** The estimates of a million itemsets are rarely further than this below their supports. */
   private static final double STANDARD_ERRORS = 5;
 
@@ -77,6 +82,9 @@ public final class Speculation {
   private final int sampleSize;
   private final List<Site> sketchedSites;
   private final List<Strata.Member> members = new ArrayList<>();
+  private final List<MemoryAccount.Reservation> reservations = new ArrayList<>();
+  private int largestSampleSize;
+  private volatile boolean isOutOfMemory;
   private SampleRound round;
   private boolean background;
   private boolean cancelled;
@@ -153,9 +161,7 @@ public final class Speculation {
     members.add(new Strata.Member(index, countBaskets(sketchedSites.get(index)), sketch));
   }
 
-  /**
-   * Returns the prediction, or nothing if no site can be sampled or the plan would be too large.
-   */
+  /** Returns the prediction, or nothing if no site can be sampled or it would be too large. */
   public CompletableFuture<Optional<Prediction>> start() {
     Executor workers = context.runtime().backgroundWorkers();
     // Few sites are a stratum each, whatever their sketches are.
@@ -168,10 +174,30 @@ public final class Speculation {
         .thenApplyAsync(_ -> Strata.divideSites(members, MAX_STRATA), workers)
         .thenComposeAsync(this::sampleStrata, context.loop())
         .thenCompose(sums -> {
+          if (isOutOfMemory) {
+            return CompletableFuture.completedFuture(Optional.<Prediction>empty());
+          }
           double minSupport = computeMinSupport(sums);
           return sums.selectItemsets(minSupport, workers)
               .thenApplyAsync(selection -> buildPrediction(selection, minSupport), workers);
-        });
+        })
+        .whenCompleteAsync((_, _) -> releaseMemory(), context.loop());
+  }
+
+  /** Returns false if the sample in {@code reply} does not fit, and for all later ones. */
+  private boolean reserveSample(Reply reply) {
+    int size = VectorCodec.readSize(reply.getCounts());
+    long byteCount =
+        (long) BYTES_PER_SAMPLED_ITEMSET * size
+            + (long) BYTES_PER_PREDICTED_ITEMSET * Math.max(0, size - largestSampleSize);
+    largestSampleSize = Math.max(largestSampleSize, size);
+    var reservation = isOutOfMemory ? null : context.memory().tryReservePrediction(byteCount);
+    isOutOfMemory = reservation == null;
+    return reservation != null && reservations.add(reservation);
+  }
+
+  private void releaseMemory() {
+    reservations.forEach(MemoryAccount.Reservation::close);
   }
 
   private CompletableFuture<SampleSums> sampleStrata(List<List<Strata.Member>> strata) {
@@ -185,11 +211,14 @@ public final class Speculation {
     round =
         createRound(
             0,
-            (reply, index) ->
+            (reply, index) -> {
+              if (reserveSample(reply)) {
                 additions.add(
                     CompletableFuture.runAsync(
                         () -> sums.addSample(reply, Strata.countBaskets(strata.get(index))),
-                        context.runtime().backgroundWorkers())));
+                        context.runtime().backgroundWorkers()));
+              }
+            });
     List<List<Site>> groups =
         strata.stream()
             .map(stratum ->
@@ -238,5 +267,6 @@ public final class Speculation {
   public void cancel() {
     cancelled = true;
     round.cancel();
+    releaseMemory();
   }
 }

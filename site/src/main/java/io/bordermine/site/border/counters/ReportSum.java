@@ -20,6 +20,10 @@ public final class ReportSum {
     return stack.stream().mapToLong(report -> report.excesses().size()).sum();
   }
 
+  public long getByteSize() {
+    return stack.stream().mapToLong(Report::getByteSize).sum();
+  }
+
   public Report computeSum() {
     Report sum = stack.stream().reduce(Report.EMPTY, Report::add);
     stack.clear();

@@ -241,11 +241,20 @@ public final class LocalCounts {
       return null;
     }
     Report result = changes.computeSum();
-    if (result.getByteSize() > getByteSize() / 4 && !from.equals(previousFrom)) {
+    if (hasLargeChanges() && !from.equals(previousFrom)) {
       stopRecording();
     }
     previousFrom = from;
     return result;
+  }
+
+  /** Returns the heap of the recorded changes, which {@link #stopRecording} frees. */
+  long getChangeBytes() {
+    return changes.getByteSize();
+  }
+
+  boolean hasLargeChanges() {
+    return getChangeBytes() > getByteSize() / 4;
   }
 
   /** Makes {@code from} the origin of the changes, by the shorter way to {@code to}. */

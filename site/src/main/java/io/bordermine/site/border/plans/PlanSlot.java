@@ -8,6 +8,7 @@ import io.bordermine.site.border.resources.Failures;
 import io.bordermine.site.border.resources.Job;
 import io.bordermine.site.border.resources.PlanCache;
 import io.bordermine.site.border.resources.PreparedPlan;
+import io.bordermine.site.border.resources.ProcessMemory;
 import io.bordermine.site.border.resources.WorkClass;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,7 @@ public final class PlanSlot {
 
   private final CopyContext copy;
   private final Runnable sizeListener;
+  private final ProcessMemory.Reservation changeReservation;
   private State state = new Uncounted();
   private @Nullable Operation lastOperation;
 
@@ -59,6 +61,7 @@ public final class PlanSlot {
     this.copy = copy;
     this.sizeListener = sizeListener;
     this.reference = copy.shared().plans.acquireReference(version);
+    this.changeReservation = copy.shared().memory.createChangeReservation();
     this.usage = new PlanUsage(copy.getLoop());
   }
 
@@ -229,7 +232,21 @@ public final class PlanSlot {
     }
     if (!isDropped()) {
       state = next;
+      chargeChanges();
       sizeListener.run();
+    }
+  }
+
+  /** The changes only save counting, so the counts forget those that do not fit. */
+  private void chargeChanges() {
+    changeReservation.setByteCount(0);
+    if (state instanceof Counted(LocalCounts counts, _, _, _)) {
+      changeReservation.setByteCount(counts.getChangeBytes());
+      if (counts.getChangeBytes() > 0
+          && !copy.shared().memory.allowsChanges(counts.hasLargeChanges())) {
+        counts.stopRecording();
+        changeReservation.setByteCount(0);
+      }
     }
   }
 }

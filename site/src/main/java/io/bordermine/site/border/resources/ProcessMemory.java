@@ -38,6 +38,9 @@ public final class ProcessMemory {
   /** One plan of fewer copies fits in what {@link MemoryBudget#checkPlanSize} allows for. */
   private static final int MIN_PACKED_COPY_COUNT = 10;
 
+  /** The changes that counts keep between refreshes may take the heap divided by this. */
+  private static final int CHANGE_HEAP_DIVISOR = 8;
+
   /** The names of the items may take the heap divided by this. */
   private static final int ITEM_HEAP_DIVISOR = 4;
 
@@ -61,6 +64,7 @@ public final class ProcessMemory {
   final MemoryAccount.Budget planMemory;
   private final MemoryAccount.Budget itemMemory;
   private final MemoryAccount.Budget reportMemory;
+  private final MemoryAccount.Budget changeMemory;
   private final AtomicLong refusalCount = new AtomicLong();
   private volatile boolean isPacked;
 
@@ -83,11 +87,16 @@ public final class ProcessMemory {
   }
 
   /** One part of the reserved bytes. Its owner releases it by setting it to 0. */
-  public final class Reservation {
+  public static final class Reservation {
+    private final MemoryAccount.Budget budget;
     private final AtomicLong byteCount = new AtomicLong();
 
+    private Reservation(MemoryAccount.Budget budget) {
+      this.budget = budget;
+    }
+
     public void setByteCount(long newByteCount) {
-      countMemory.addUsedBytes(newByteCount - byteCount.getAndSet(newByteCount));
+      budget.addUsedBytes(newByteCount - byteCount.getAndSet(newByteCount));
     }
   }
 
@@ -138,6 +147,7 @@ public final class ProcessMemory {
     planMemory = account.createBudget(heapBytes);
     itemMemory = account.createBudget(getItemByteLimit());
     reportMemory = account.createBudget(heapBytes);
+    changeMemory = account.createBudget(heapBytes / CHANGE_HEAP_DIVISOR);
   }
 
   public long getHeapBytes() {
@@ -196,7 +206,17 @@ public final class ProcessMemory {
   }
 
   public Reservation createReservation() {
-    return new Reservation();
+    return new Reservation(countMemory);
+  }
+
+  /** Creates one for the changes that counts keep between two refreshes. */
+  public Reservation createChangeReservation() {
+    return new Reservation(changeMemory);
+  }
+
+  /** Returns whether the kept changes fit. Large ones leave half of the memory to the others. */
+  public boolean allowsChanges(boolean areLarge) {
+    return changeMemory.getUsedBytes() <= heapBytes / CHANGE_HEAP_DIVISOR / (areLarge ? 2 : 1);
   }
 
   public ReportPermit createReportPermit(Job job) {
