@@ -197,6 +197,7 @@ public final class Speculation {
   }
 
   private void releaseMemory() {
+    isOutOfMemory = true;
     reservations.forEach(MemoryAccount.Reservation::close);
   }
 
