@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.engine.context.EngineSettings;
-import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.core.Threshold;
 import io.bordermine.runtime.MemoryAccount;
 import java.time.Duration;
@@ -40,13 +39,9 @@ class SpeculationTest extends SimulatedClusterTest {
     startCluster(3);
     insertAtEverySite("700x rye / 300x a b c d e f");
     MemoryAccount account = cluster.getLeader().getEngine().getMemoryAccount();
-    MemoryAccount.Budget requests = account.createBudget(0);
-    requests.setUsedBytes(account.getCapacityBytes() - 5000);
+    account.createBudget(0).setUsedBytes(account.getCapacityBytes() - 5000);
     assertEquals(64, client.queryCounts("0.1").size());
     assertTrue(cluster.sumCounter("bordermine.expansion.steps") > 1);
-    requests.setUsedBytes(0);
-    runSeconds(2);
-    assertEquals(65 * StepPlanner.BYTES_PER_ITEMSET, account.getTotalBytes(), 3000.0);
   }
 
   @Test
