@@ -60,6 +60,11 @@ def send_request(
     return send_request(nodes, method, path, known, **arguments)
 
 
+def issues_fences(nodes: NodeGroup, site: str) -> bool:
+    """Return False for a site of release 0.5.0."""
+    return bool(_fetch_fence(nodes, site, None))
+
+
 def _fetch_fence(nodes: NodeGroup, site: str, load_id: int | None) -> dict[str, str]:
     """Return the parameter ``fence``, or none from a node of release 0.5.0."""
     try:

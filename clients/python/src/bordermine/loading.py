@@ -16,6 +16,7 @@ from bordermine.cells import ItemFormatting, NullValues
 from bordermine.concurrency import run_sequences
 from bordermine.dates import Date, parse_date, parse_day_start
 from bordermine.day_rules import SiteDayRules
+from bordermine.earlier_release import check_single_date
 from bordermine.errors import (
     InvalidInputError,
     PartialInsertError,
@@ -244,10 +245,12 @@ class LoadingClient:
         bounds = _parse_bounds(date, from_date, to_date)
         parameters = {**bounds, "receipt": receipt, "allDates": all_dates, "dryRun": dry_run}
         path = f"/v1/sites/{site}/erasures"
-        write = partial(
-            send_write, self._get_site(site), site, "POST", path, drop_unset(parameters)
-        )
-        (reply,) = _run_writes([], {site: [write]})
+
+        def send_erasure() -> dict[str, Any]:
+            check_single_date(self._get_site(site), site, drop_unset(parameters))
+            return send_write(self._get_site(site), site, "POST", path, drop_unset(parameters))
+
+        (reply,) = _run_writes([], {site: [send_erasure]})
         return decode_names(reply)
 
     @convert_errors()

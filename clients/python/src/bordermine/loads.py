@@ -10,6 +10,7 @@ from itertools import chain
 from typing import Any, Literal, NamedTuple
 from urllib.parse import quote
 
+from bordermine.earlier_release import check_emptied_dates
 from bordermine.errors import convert_reply_errors, create_input_error
 from bordermine.fences import send_request, send_write
 from bordermine.receipts import Basket
@@ -77,9 +78,17 @@ class SiteLoad:
             for date, content_hash in hashes.items():
                 entries[date]["contentHash"] = f"{content_hash % 2**64:016x}"
             self._find_compared_dates(entries)
+        self._check_emptied_dates()
 
     def write_batch(self, batch: _Batch) -> WriteReply:
+        # A single request, and a site that was unreachable, have had no check.
+        if batch is self.batches[0]:
+            self._check_emptied_dates()
         return parse_write_reply(self.site, batch.batch_id, self._send_batch(batch, {}))
+
+    def _check_emptied_dates(self) -> None:
+        dates = [date for date, rows in self.partitions.items() if any(b.items for b in rows)]
+        check_emptied_dates(self.nodes, self.site, self.parameters, dates)
 
     def _find_compared_dates(
         self, entries: Mapping[datetime.date | None, Any]

@@ -25,7 +25,10 @@ public final class SiteLoader {
     this.writes = writes;
   }
 
-  /** Throws the refusal that {@code load} would get, or returns an action for each input. */
+  /**
+   * Throws the refusal that {@code load} would get, or returns an action for each input. Only this
+   * check keeps an overwrite from emptying a date at a site of release 0.5.0.
+   */
   public List<LoadAction> checkLoad(Load load, List<PartitionInput> inputs) {
     RequestBody body =
         RequestBody.ofJson(
@@ -34,8 +37,10 @@ public final class SiteLoader {
                 inputs.stream().map(SiteLoader::formatInput).toList(),
                 "tags",
                 load.getTagValues()));
-    return writes
-        .sendRequest("POST", "/loads/check", load.createParameters(), body, JsonNode.class)
+    JsonNode reply =
+        writes.sendRequest("POST", "/loads/check", load.createParameters(), body, JsonNode.class);
+    new EarlierReleaseChecks(this, writes).checkEmptiedDates(load, inputs);
+    return reply
         .path("partitions")
         .valueStream()
         .map(entry -> LoadAction.valueOf(entry.path("action").asString().toUpperCase(Locale.ROOT)))
@@ -132,6 +137,9 @@ public final class SiteLoader {
    */
   public ErasureReply eraseReceipt(
       String receiptId, @Nullable LocalDate fromDate, @Nullable LocalDate toDate, boolean dryRun) {
+    if (!dryRun) {
+      new EarlierReleaseChecks(this, writes).checkSingleDate(receiptId, fromDate, toDate);
+    }
     Map<String, Object> parameters = new HashMap<>(Map.of("receipt", receiptId, "dryRun", dryRun));
     Optional.ofNullable(fromDate).ifPresent(date -> parameters.put("fromDate", date));
     Optional.ofNullable(toDate).ifPresent(date -> parameters.put("toDate", date));

@@ -81,6 +81,10 @@ record SiteWrites(BordermineClient client, String site, Duration retryTimeout) {
         method, BordermineClient.getSitePath(site) + subpath, parameters, body);
   }
 
+  boolean issuesFences() {
+    return fetchFence(null).isPresent();
+  }
+
   /** A node of release 0.5.0 issues none. */
   private Optional<String> fetchFence(@Nullable Long loadId) {
     try {

@@ -107,6 +107,45 @@ final class BordermineClientTest {
     assertEquals("/v1/sites/s/erasures?dryRun=false&receipt=7 Bearer token ", requests.getLast());
   }
 
+  @Test
+  void refusesToEraseSeveralDatesAtASiteOfAnEarlierRelease() throws IOException {
+    URI url =
+        startServer(
+            createReply(404, formatError("NOT_FOUND")),
+            createReply(200, "{\"basketCount\": 2, \"dates\": [\"2024-03-01\", null]}"));
+    try (BordermineClient client = createClient(url)) {
+      assertConflict(
+          "--all-dates", () -> client.getLoader("s").eraseReceipt("7", null, null, false));
+    }
+    assertEquals(2, requests.size());
+    assertTrue(requests.getLast().contains("dryRun=true"), requests::toString);
+  }
+
+  @Test
+  void refusesToEmptyADateAtASiteOfAnEarlierRelease() throws IOException {
+    LocalDate date = LocalDate.of(2024, 3, 1);
+    Load load = Load.of(Load.Operation.OVERWRITE).withDates(date, date.plusDays(1));
+    var partitions =
+        createReply(200, "{\"partitions\": [{\"date\": \"2024-03-01\", \"basketCount\": 5}]}");
+    var actions = createReply(200, "{\"partitions\": [{\"action\": \"write\"}]}");
+    var noFence = createReply(404, formatError("NOT_FOUND"));
+    URI url = startServer(actions, noFence, partitions, actions, noFence, partitions);
+    try (BordermineClient client = createClient(url)) {
+      SiteLoader loader = client.getLoader("s");
+      assertEquals(
+          List.of(LoadAction.WRITE), loader.checkLoad(load, List.of(new PartitionInput(date, 1))));
+      assertConflict(
+          "--allow-empty-dates",
+          () -> loader.checkLoad(load, List.of(new PartitionInput(date.plusDays(1), 1))));
+    }
+  }
+
+  private static void assertConflict(String expected, Runnable request) {
+    var error = assertThrows(BordermineException.class, request::run);
+    assertEquals(ErrorCode.BATCH_CONFLICT, error.getCode());
+    assertTrue(String.valueOf(error.getMessage()).contains(expected), error::toString);
+  }
+
   private static WriteReply insertEmptyBatch(BordermineClient client) {
     return client.insertBatch("s", "b", null, RequestBody.ofText(new byte[0]));
   }

@@ -6,11 +6,13 @@ import io.bordermine.cli.ingest.LoadCounts.Outcome;
 import io.bordermine.cli.sites.SiteRequests;
 import io.bordermine.client.BatchEntry;
 import io.bordermine.client.Load;
+import io.bordermine.client.PartitionInput;
 import io.bordermine.client.RequestBody;
 import io.bordermine.client.WriteReply;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the whole input under the id of {@code --batch-id}. */
@@ -45,6 +47,11 @@ final class SingleBatchLoad extends SiteLoad {
     preview =
         requests.sendRequest(
             client -> client.getLoader(site).previewBatch(load, batchId, partition.date(), body));
+    if (load.getOperation() == Load.Operation.OVERWRITE && !preview.duplicate()) {
+      // The dry run of a site of release 0.5.0 accepts emptied dates.
+      var input = new PartitionInput(partition.date(), spool.countBaskets(partition.baskets()));
+      requests.sendRequest(client -> client.getLoader(site).checkLoad(load, List.of(input)));
+    }
     checkedLoad = load;
   }
 
