@@ -20,8 +20,10 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hashes of the receipt keys of recently loaded files, so that an older file can leave those
@@ -142,10 +144,9 @@ public final class ReceiptHistory {
     return !listOwnEntries(name, order).isEmpty();
   }
 
-  /**
-   * Passes the keys that the versions of one file have recorded to the consumers of their sites.
-   */
-  public void readOwnKeys(FileName name, FileOrder order, Map<String, KeyConsumer> consumers)
+  /** Passes the keys that the versions of one file have recorded to the consumer of each label. */
+  public void readOwnKeys(
+      FileName name, FileOrder order, Function<String, @Nullable KeyConsumer> consumers)
       throws IOException {
     readKeys(listOwnEntries(name, order), order, consumers);
   }
@@ -182,17 +183,18 @@ public final class ReceiptHistory {
   /** Passes the keys of all files that may be newer to the consumers of their sites. */
   public void readNewerKeys(FileName name, FileOrder order, Map<String, KeyConsumer> consumers)
       throws IOException {
-    readKeys(listNewerEntries(name, order), order, consumers);
+    readKeys(listNewerEntries(name, order), order, consumers::get);
   }
 
-  private void readKeys(List<Entry> selected, FileOrder order, Map<String, KeyConsumer> consumers)
+  private void readKeys(
+      List<Entry> selected, FileOrder order, Function<String, @Nullable KeyConsumer> consumers)
       throws IOException {
     for (Entry entry : selected) {
       boolean isOrderUncertain = isOrderUncertain(order, entry);
       Path file = directory.resolve(entry.formatFileName());
       try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
         for (int siteCount = input.readInt(); siteCount > 0; siteCount--) {
-          KeyConsumer consumer = consumers.get(input.readUTF());
+          KeyConsumer consumer = consumers.apply(input.readUTF());
           int keyCount = input.readInt();
           if (consumer == null) {
             input.skipNBytes((long) keyCount * Long.BYTES);
@@ -211,7 +213,7 @@ public final class ReceiptHistory {
     Instant cutoff = Instant.now().minus(RETENTION);
     List<Entry> expired =
         entries.stream()
-            .takeWhile(entry -> !entry.orderTime().isAfter(oldestOrderTime))
+            .takeWhile(entry -> entry.orderTime().isBefore(oldestOrderTime))
             .filter(entry -> entry.loadTime.isBefore(cutoff))
             .toList();
     if (expired.isEmpty()) {

@@ -264,6 +264,9 @@ final class DirectoryFeed implements Closeable {
         ReceiptOrder.of(
             directory.getReceiptHistory(), entry.name(), position, loads, options.replace);
     loads.keySet().removeAll(blockedSites);
+    boolean isFirstAttempt = order.isFirstAttempt();
+    SentBatches sentBatches = order.createSentBatches();
+    sentBatches.readEarlierBatches(loads.keySet());
     order.markSupersededReceipts();
     for (RejectedFile rejected :
         options.replace ? directory.listRejectedFiles(entry) : List.<RejectedFile>of()) {
@@ -280,6 +283,7 @@ final class DirectoryFeed implements Closeable {
               // A site that has passed its probe may only be slow.
               SiteRequests sender = outages.hasFailed(site) ? requests : probes;
               expireUnterminatedBatch(site, batchIds.get(site), sender);
+              sentBatches.markAppliedReceipts(site, sender);
               requireNonNull(loads.get(site)).checkWrites(sender);
             });
     if (selectRefusals(failures).isEmpty()) {
@@ -292,6 +296,7 @@ final class DirectoryFeed implements Closeable {
                 loads.get(site) instanceof ReceiptLoad load ? load.getUnterminatedBatchId() : null);
       }
       directory.writeUnterminatedBatchIds(entry, batchIds);
+      sentBatches.recordPlannedBatches(checkedSites);
       failures.putAll(
           SiteRequests.runAtSites(
               checkedSites, site -> requireNonNull(loads.get(site)).sendWrites(requests)));
@@ -302,7 +307,7 @@ final class DirectoryFeed implements Closeable {
             outages.recordSuccess(site);
           });
     }
-    order.recordLoads(loadedSites);
+    order.recordLoads(loadedSites, isFirstAttempt);
     SortedMap<String, BordermineException> refusals = selectRefusals(failures);
     failures.keySet().stream()
         .filter(site -> !refusals.containsKey(site))

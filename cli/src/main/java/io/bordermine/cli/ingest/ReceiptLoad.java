@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Inserts or upserts receipts. Each has its own key, so the batches are independent. */
@@ -56,6 +57,9 @@ final class ReceiptLoad extends SiteLoad {
 
   /** The basket of a last line without a line break, or -1. It is a batch of its own. */
   private int unterminatedBasket = -1;
+
+  /** The voids that an earlier attempt has applied. */
+  private final BitSet appliedVoids = new BitSet();
 
   private boolean hasUncertainLastKey;
   private @Nullable String unterminatedBatchId;
@@ -99,7 +103,21 @@ final class ReceiptLoad extends SiteLoad {
     }
   }
 
-  /** Returns the id of that receipt's batch, if {@link #checkWrites} has planned one. */
+  /** The site's version of the receipt is this one, or a later correction. */
+  void markApplied(int basket) {
+    appliedVoids.set(basket, spool.voids().get(basket));
+    markSuperseded(basket, false);
+  }
+
+  /** Returns the planned batches by id, except a void that the next attempt would take back. */
+  Map<String, Partition> listLastingBatches() {
+    return batches.stream()
+        .filter(batch ->
+            !(batch.id.equals(unterminatedBatchId) && spool.voids().get(unterminatedBasket)))
+        .collect(Collectors.toMap(Batch::id, Batch::content));
+  }
+
+  /** Returns the id of the last line's batch, if {@link #checkWrites} has planned one. */
   @Nullable String getUnterminatedBatchId() {
     return unterminatedBatchId;
   }
@@ -237,7 +255,9 @@ final class ReceiptLoad extends SiteLoad {
     return reinstated.get(basket) && !superseded.get(basket);
   }
 
-  private List<Batch> planPartition(Load load, Partition whole, SiteRequests requests) {
+  private List<Batch> planPartition(Load load, Partition input, SiteRequests requests) {
+    Partition whole =
+        appliedVoids.isEmpty() ? input : filterBaskets(input, basket -> !appliedVoids.get(basket));
     if (unterminatedBasket < 0 || !whole.baskets().contains(unterminatedBasket)) {
       return planBatches(load, whole, requests);
     }

@@ -107,7 +107,7 @@ record ReceiptOrder(
             });
       });
       if (hasGrown()) {
-        history.readOwnKeys(name, order, ownConsumers);
+        history.readOwnKeys(name, order, ownConsumers::get);
       }
       history.readNewerKeys(name, order, consumers);
     }
@@ -220,9 +220,17 @@ record ReceiptOrder(
     return HashCommon.murmurHash3(key) + site.hashCode();
   }
 
+  /** Call it before the attempt records anything. */
+  boolean isFirstAttempt() {
+    return !hasGrown() && !history.hasOwnKeys(name, order);
+  }
+
+  SentBatches createSentBatches() {
+    return new SentBatches(history, name, order, loads);
+  }
+
   /** Call it before the file's progress names {@code sites}. */
-  void recordLoads(Collection<String> sites) throws IOException {
-    boolean isFirstAttempt = !hasGrown() && !history.hasOwnKeys(name, order);
+  void recordLoads(Collection<String> sites, boolean isFirstAttempt) throws IOException {
     Map<String, Supplier<LongSet>> newKeys = new HashMap<>();
     Map<String, Supplier<LongSet>> earlierKeys = new HashMap<>();
     loads.forEach((site, load) -> {
@@ -235,6 +243,9 @@ record ReceiptOrder(
         IntPredicate isEarlier = load.earlierBaskets::get;
         newKeys.put(label, () -> listKeys(load, isRecorded.and(isEarlier.negate())));
         earlierKeys.put(label, () -> listKeys(load, isRecorded.and(isEarlier)));
+      }
+      if (isLoaded) {
+        SentBatches.listCompletionLabels(load).forEach(label -> newKeys.put(label, LongSet::of));
       }
       if (isLoaded && !load.unconfirmed.isEmpty()) {
         newKeys.put(UNCONFIRMED_PREFIX + site, () -> listKeys(load, load.unconfirmed::get));
@@ -262,13 +273,16 @@ record ReceiptOrder(
   private static Long2IntMap indexBaskets(ReceiptLoad load) {
     Long2IntMap baskets = new Long2IntOpenHashMap();
     for (Partition partition : load.partitions) {
-      LocalDate date = partition.date();
-      long dateHash = DATE_MULTIPLIER * (date == null ? Long.MIN_VALUE : date.toEpochDay());
       partition
           .baskets()
-          .forEach((int basket) ->
-              baskets.put(load.spool.getCell(SpooledInput.ID_HASH, basket) + dateHash, basket));
+          .forEach((int basket) -> baskets.put(computeKey(load, partition, basket), basket));
     }
     return baskets;
+  }
+
+  static long computeKey(ReceiptLoad load, Partition partition, int basket) {
+    LocalDate date = partition.date();
+    return load.spool.getCell(SpooledInput.ID_HASH, basket)
+        + DATE_MULTIPLIER * (date == null ? Long.MIN_VALUE : date.toEpochDay());
   }
 }

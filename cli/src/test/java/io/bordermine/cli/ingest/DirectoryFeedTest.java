@@ -149,9 +149,9 @@ class DirectoryFeedTest extends FeedFixture {
     }
     assertBaskets("a35\nb35\n" + "tea\n".repeat(36));
     assertEquals(List.of(), listFiles("rejected"));
-    // Each file has one progress file, and keys for each attempt that has reached a site.
+    // Each file has one progress file, and two of keys for each attempt that has reached a site.
     assertEquals(
-        Map.of("json", 72L, "keys", 108L, "lock", 1L),
+        Map.of("json", 72L, "keys", 216L, "lock", 1L),
         listFiles("in/.bordermine").stream()
             .collect(
                 Collectors.groupingBy(

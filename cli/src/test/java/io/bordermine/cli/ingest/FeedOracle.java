@@ -61,6 +61,10 @@ final class FeedOracle {
     final Position firstPosition;
     final long firstSize;
     final Set<String> earlierKeys = new HashSet<>();
+
+    /** The keys and items that a site has got from it, and must not get again. */
+    final Set<Map.Entry<String, String>> appliedReceipts = new HashSet<>();
+
     final Set<String> loadedSites = new HashSet<>();
     Version version;
 
@@ -143,10 +147,11 @@ final class FeedOracle {
       boolean isGained = hasGrown && !state.earlierKeys.contains(key);
       List<Statement> rivals = listRivals(file, key, state.firstPosition);
       boolean isOutdated =
-          !isGained
-              && rivals.stream()
-                  .anyMatch(rival ->
-                      !rival.isKeyUncertain && !hasUncertainOrder(state.firstPosition, rival));
+          state.appliedReceipts.contains(receipt)
+              || (!isGained
+                  && rivals.stream()
+                      .anyMatch(rival ->
+                          !rival.isKeyUncertain && !hasUncertainOrder(state.firstPosition, rival)));
       boolean isUncertain = !isOutdated && (isKeyUncertain || !rivals.isEmpty());
       String stored = itemsByKey.get(key);
       if (stored != null && (isOutdated || isUncertain)) {
@@ -154,6 +159,10 @@ final class FeedOracle {
       } else if (committed == null || committed.contains(receipt.getValue())) {
         storeReceipt(key, receipt.getValue(), file + (isLast ? ".last" : ""));
         state.unterminatedReceipt = isLast ? receipt : state.unterminatedReceipt;
+      }
+      if (receipt.getValue().equals(itemsByKey.get(key))
+          && (committed == null || !receipt.getValue().equals(stored))) {
+        state.appliedReceipts.add(receipt);
       }
       if (committed == null && (isKeyUncertain || !hasGrown || !isUncertain)) {
         Position latest = isGained ? state.version.position : state.firstPosition;

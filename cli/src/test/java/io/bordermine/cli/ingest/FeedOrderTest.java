@@ -133,6 +133,51 @@ class FeedOrderTest extends FeedFixture {
     assertBaskets("jam\ntea\noat");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryAppliesOnlyTheBatchesThatHaveNotCommitted(boolean isCommitted) throws Exception {
+    writeFile("first.csv", EXPORT.replace("tea", "rye"));
+    runCommand("ingest first.csv");
+    addFile("export.csv", EXPORT);
+    try (var proxy = new InterceptingProxy(sites.getUrl())) {
+      connectTo(proxy.getUrl());
+      proxy.setDelayedRequests(InterceptingProxy::isWrite);
+      try (DirectoryFeed feed = openFeed(" --replace")) {
+        assertContains("export.csv: waiting", loadFiles(feed));
+      }
+      if (isCommitted) {
+        assertEquals(200, proxy.deliverDelayedRequests().getFirst());
+      }
+    }
+    connectTo(sites.getUrl());
+    writeFile("manual.csv", CORRECTION);
+    runCommand("ingest manual.csv --replace");
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      assertContains("export.csv: done", loadFiles(feed));
+    }
+    assertBaskets(isCommitted ? "jam\ntea" : "tea\ntea");
+  }
+
+  /** The site stores no batch for a file whose receipts it has. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void growthUndoesNoCorrectionOfAnotherWriter(boolean isPresent) throws IOException {
+    if (isPresent) {
+      writeFile("first.csv", EXPORT);
+      runCommand("ingest first.csv");
+    }
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("export.csv", EXPORT);
+      loadFiles(feed);
+      writeFile("manual.csv", CORRECTION);
+      runCommand("ingest manual.csv --replace");
+      Files.writeString(directory.resolve("in/done/export.csv"), "a,2024-03-01,2,oat\n", APPEND);
+      runPass(feed, 30);
+      assertContains("export.csv: done", loadFiles(feed));
+    }
+    assertBaskets("jam\noat tea");
+  }
+
   @Test
   void rejectedFileKeepsItsPositionWhenItIsEdited() throws IOException {
     try (DirectoryFeed feed = openFeed(" --replace")) {

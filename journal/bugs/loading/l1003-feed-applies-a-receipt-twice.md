@@ -1,0 +1,21 @@
+# L1003: the feed applied a receipt twice, and undid a correction
+
+**Found by** the independent test of fences. Its author's case was a lost reply; a kill and a growth have the same cause.
+
+**How it showed.** With `--follow --replace`, a write committed and its replies were lost for over 5 s. A till corrected 10 of its receipts, and the next attempt replaced them again.
+
+**Cause.** Each attempt has new batch ids and a new fence, and the feed recorded a site only once all its batches were acknowledged. A grown file was sent whole.
+
+**Fix.** Before its writes, an attempt stores a hash of each receipt's key and content under its batch id (`SentBatches`). A later attempt, or a longer version, takes a batch as applied if its site completed the attempt, or else if the site
+knows its id. Those receipts are only inserted where the site lacks them, and those voids are not sent.
+
+| Rejected | Why |
+|---|---|
+| The same batch ids in each attempt | A newer file that loads in between changes the batches. A repeat after an operator's `expire` would insert nothing. |
+| Send a retry as an insert, which skips corrected versions | It would also skip a file that really reverts a correction |
+
+**Cost.** One more synced file for each attempt with `--replace`, and 16 instead of 8 bytes a receipt for a week. A retry makes one request for each batch with an unknown outcome. Not timed.
+
+**Limit.** An abandoned write that commits only after that request, and is corrected before the retry's own write, is still applied twice. Both must fall within one attempt.
+
+**Tests.** `FeedOrderTest.retryAppliesOnlyTheBatchesThatHaveNotCommitted` and `growthUndoesNoCorrectionOfAnotherWriter` failed before. `DirectoryFeedTest` counts the state's files exactly, and now expects two for each attempt.
