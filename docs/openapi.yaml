@@ -648,6 +648,7 @@ paths:
         - {name: force, in: query, schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/fence"}
         - {name: ignore, in: query, schema: {type: array, items: {type: string}}}
+        - {name: dryRun, in: query, schema: {type: boolean, default: false}}
         - {name: ignorePrefix, in: query, schema: {type: array, items: {type: string}}}
       responses:
         "200":

@@ -23,6 +23,7 @@ remove a reload that had been acknowledged meanwhile ([L550](../bugs/loading/l55
 - **A refusal changes nothing.** A client that still waits for it gets a new fence and repeats. An abandoned request has nobody to do that, and this is the whole distinction.
 - **An expiry of dates leaves later batches** instead of being refused, so tills cannot starve it. Its repeat finds nothing, and reports the counts of the first request.
 - **Inserts of loads are fenced too**: a late one would undo an expiry or an overwrite. A till's plain write is not, because it is always stored, so its batch id is known.
+- **A repeat has no second effect.** A request that finds nothing before its fence is not refused, because its client would take a new fence and remove later writes ([L951](../bugs/loading/l950-effects-of-repeats-and-refusals.md)).
 - **An erasure ignores confirmations.** The first version did not, and its search of a large window would have restarted after each overlapping export. It is permanent, so on time it would have had the same effect.
 - **An upsert conflicts by receipt.** `ConfirmedReceipts` keeps the keys and item hashes of the last 262,144 confirmed lines. Beyond those, and after a skipped check, whose receipts the site never sees, the date decides ([L573](../bugs/loading/l573-fence-repeats.md)).
 - **A till's expiry is no event.** A fenced write finds it in the log, and conflicts by receipt ([L778](../bugs/loading/l772-uncertain-order.md#l778-a-late-upsert-undid-a-tills-expiry-fixed)).

@@ -178,6 +178,24 @@ public final class BordermineClient implements AutoCloseable {
         .sendWrite("DELETE", getBatchSubpath(batchId), parameters, null, null, WriteReply.class);
   }
 
+  /**
+   * Throws the refusal that {@link #expireBatch} would get, and changes nothing. Returns false if
+   * the site cannot check that, as in release 0.5.0.
+   */
+  public boolean checkBatchExpiry(String site, String batchId, Map<String, ?> parameters) {
+    Map<String, Object> dryRun = new HashMap<>(parameters);
+    dryRun.put("dryRun", true);
+    try {
+      var _ = expireBatch(site, batchId, dryRun);
+      return true;
+    } catch (BordermineException e) {
+      if (!SiteWrites.refusesParameter(e, "dryRun")) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   private WriteReply putBatch(
       String site, String batchId, Map<String, ?> parameters, RequestBody body) {
     String subpath = getBatchSubpath(batchId);

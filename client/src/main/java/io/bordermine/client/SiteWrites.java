@@ -104,7 +104,7 @@ record SiteWrites(BordermineClient client, String site, Duration retryTimeout) {
     return String.valueOf(parameters.get(flag)).equals("true");
   }
 
-  private static boolean refusesParameter(BordermineException failure, String name) {
+  static boolean refusesParameter(BordermineException failure, String name) {
     return String.valueOf(failure.getMessage()).startsWith("a parameter name is \"" + name + "\"");
   }
 }

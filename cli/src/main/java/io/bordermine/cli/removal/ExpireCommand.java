@@ -137,6 +137,12 @@ public final class ExpireCommand implements Runnable {
       }
       // A misspelled id fails before another batch expires.
       requests.sendRequests(batchIds, (client, batchId) -> client.getBatch(target, batchId));
+      if (batchIds.size() > 1) {
+        // One batch takes shared receipts with it only if the others expire too.
+        Map<String, ?> parameters = createBatchParameters();
+        requests.sendRequests(
+            batchIds, (client, batchId) -> client.checkBatchExpiry(target, batchId, parameters));
+      }
     }
 
     @Override

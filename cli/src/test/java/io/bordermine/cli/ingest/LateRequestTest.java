@@ -82,6 +82,17 @@ final class LateRequestTest extends CommandFixture {
   }
 
   @Test
+  void refusedExpiryOfSeveralBatchesRemovesNone() throws IOException {
+    var first = new Receipt("1", List.of("tea"));
+    var second = new Receipt("2", List.of("jam"));
+    insertReceipts("first", DATE, first);
+    insertReceipts("second", DATE, first, second);
+    insertReceipts("third", DATE, second);
+    assertFails("BATCH_CONFLICT", "expire --site=a first second");
+    assertBaskets("jam\ntea");
+  }
+
+  @Test
   void repeatOfAnExecutedExpiryReportsItsBaskets() {
     runCommand("ingest tea.csv");
     var requestCount = new AtomicInteger();

@@ -242,7 +242,7 @@ public final class SiteRoutes {
   private static CompletableFuture<?> expireBatch(IngestionService site, JsonExchange exchange) {
     var parameters =
         new QueryParameters(
-            exchange.getQueryParameters(), "force", "ignore", "ignorePrefix", "fence");
+            exchange.getQueryParameters(), "force", "ignore", "ignorePrefix", "fence", "dryRun");
     var expiry =
         new WriteRequest.Expiry(
             checkBatchId(exchange.getPathParameter("batchId")),
@@ -251,7 +251,12 @@ public final class SiteRoutes {
             Set.copyOf(parameters.getValues("ignorePrefix")),
             parameters.parseFence(),
             exchange.isAdministrator());
-    return site.expireBatch(expiry).thenApply(SiteRoutes::formatReply);
+    CompletableFuture<WriteResult> result =
+        parameters.parseFlag("dryRun")
+            ? site.runCommand(planner ->
+                planner.previewExpiry(expiry.batchId(), expiry.force(), expiry::ignoresBatch))
+            : site.expireBatch(expiry);
+    return result.thenApply(SiteRoutes::formatReply);
   }
 
   private static Map<String, Object> formatReply(WriteResult result) {

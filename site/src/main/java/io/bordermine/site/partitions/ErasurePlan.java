@@ -26,7 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -95,8 +95,8 @@ public final class ErasurePlan {
     return epochDay;
   }
 
-  /** {@code precondition} gets the batches that have the receipt, and throws to keep it. */
-  Result applyTo(PartitionLog log, boolean dryRun, Consumer<List<RecordHeader>> precondition)
+  /** {@code isSelected} gets the batches that have the receipt, and may throw a refusal. */
+  Result applyTo(PartitionLog log, boolean dryRun, Predicate<List<RecordHeader>> isSelected)
       throws IOException {
     Matches matches = findMatches(log);
     List<String> similarIds =
@@ -109,8 +109,9 @@ public final class ErasurePlan {
             .distinct()
             .toList();
     boolean isNew = !matches.exact.stream().allMatch(match -> isRecorded(log, match));
-    if (isNew) {
-      precondition.accept(matches.exact.stream().map(Match::insert).toList());
+    if (isNew && !isSelected.test(matches.exact.stream().map(Match::insert).toList())) {
+      matches.exact.clear();
+      isNew = false;
     }
     int removedCount = 0;
     for (int start = 0; isNew && start < matches.exact.size(); start += MAX_RECORD_MATCHES) {

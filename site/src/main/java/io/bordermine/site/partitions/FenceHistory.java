@@ -5,8 +5,10 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.log.index.LogIndex;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ public final class FenceHistory {
   /** The version of each event's last occurrence, in ascending order. */
   private final SequencedMap<Event, Long> versions = new LinkedHashMap<>();
 
+  private final SequencedSet<Refusal> refusals = new LinkedHashSet<>();
   private final ConfirmedReceipts receipts = new ConfirmedReceipts();
   private long version;
   private long firstVersion;
@@ -39,6 +42,8 @@ public final class FenceHistory {
   }
 
   private record Event(Kind kind, DayRange range, long loadId) {}
+
+  private record Refusal(Fence fence, Object request) {}
 
   /** {@code index} must have every acknowledged write. Without a load, pass 0. */
   public synchronized Fence issueFence(LogIndex index, long loadId) {
@@ -74,7 +79,24 @@ public final class FenceHistory {
     versions.putLast(
         new Event(kind, range, fence == null ? NO_LOAD_ID : fence.loadId()), ++version);
     if (versions.size() > MAX_EVENT_COUNT) {
-      firstVersion = versions.pollFirstEntry().getValue();
+      firstVersion = Math.max(firstVersion, versions.pollFirstEntry().getValue());
+    }
+  }
+
+  synchronized void addRefusal(Fence fence, Object request) {
+    if (fence.issuer() == issuer) {
+      refusals.add(new Refusal(fence, request));
+    }
+    if (refusals.size() > MAX_EVENT_COUNT) {
+      // A client may send any version, so the limit is this history's own.
+      long refusedVersion = Math.min(version, refusals.removeFirst().fence.version());
+      firstVersion = Math.max(firstVersion, refusedVersion + 1);
+    }
+  }
+
+  synchronized void checkNoRefusal(Fence fence, Object request) {
+    if (refusals.contains(new Refusal(fence, request))) {
+      throw createStaleError("an earlier attempt with this fence was refused");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.bordermine.site.partitions;
 
+import io.bordermine.core.BordermineException;
 import io.bordermine.site.batch.BasketHashes;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.log.format.RecordHeader;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * FenceHistory}. A request without a fence is never refused here.
  */
 record FencedWrites(PartitionLog log, FenceHistory history) {
+  interface Write<T> {
+    T runWrite() throws IOException;
+  }
+
   /** Executes an insert with {@code options}. */
   interface InsertExecutor {
     Execution executeInsert(InsertOptions options) throws IOException;
@@ -162,10 +167,11 @@ record FencedWrites(PartitionLog log, FenceHistory history) {
 
   /**
    * An expiry of dates selects no batch after its fence, so it conflicts only with a write that
-   * rests on one of the selected {@code sequences}.
+   * rests on one of the selected {@code sequences}. If there are none, any fence is accepted: an
+   * earlier attempt may have expired them, and a new fence would select the later batches too.
    */
   void checkExpiry(@Nullable Fence fence, long[] sequences) {
-    if (fence != null) {
+    if (fence != null && sequences.length > 0) {
       history.checkIssued(fence);
       List<RecordHeader> inserts = LongStream.of(sequences).mapToObj(log.index::getHeader).toList();
       checkCondition(inserts.stream().noneMatch(insert -> isChangedSince(fence, insert)));
@@ -177,14 +183,43 @@ record FencedWrites(PartitionLog log, FenceHistory history) {
   }
 
   /**
-   * {@code inserts} have the receipt on one date. If one is older than the fence, a timely erasure
-   * would have kept the later versions out too.
+   * Returns whether an erasure applies to the date on which {@code inserts} have the receipt. Like
+   * an expiry, it leaves a date that got the id after its fence. If one insert is older, a timely
+   * erasure would have kept the later versions out too.
    */
-  void checkErasure(@Nullable Fence fence, List<RecordHeader> inserts) {
-    if (fence != null) {
+  boolean selectsErasure(@Nullable Fence fence, List<RecordHeader> inserts) {
+    if (fence == null) {
+      return true;
+    }
+    boolean hasEarlierInsert =
+        inserts.stream().anyMatch(insert -> insert.getFirstSequence() <= fence.sequence());
+    if (hasEarlierInsert) {
       history.checkIssued(fence);
-      checkCondition(
-          inserts.stream().anyMatch(insert -> insert.getFirstSequence() <= fence.sequence()));
+    }
+    return hasEarlierInsert;
+  }
+
+  /** The reply has promised that the baskets of {@code range} count again. */
+  void recordReinsertion(DayRange range) {
+    history.addEvent(Kind.CONFIRMATION, range, null);
+  }
+
+  /**
+   * Runs {@code write}, unless another attempt of it was refused. Its client has then been told
+   * that nothing changed. {@code request} tells apart the writes that share the fence.
+   */
+  <T> T runUnlessRefused(@Nullable Fence fence, Object request, Write<T> write) throws IOException {
+    if (fence == null) {
+      return write.runWrite();
+    }
+    history.checkNoRefusal(fence, request);
+    try {
+      return write.runWrite();
+    } catch (BordermineException e) {
+      if (e.getCode().getHttpStatus() < 500) {
+        history.addRefusal(fence, request);
+      }
+      throw e;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.bordermine.site.partitions;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
@@ -19,6 +21,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** What one request skips and changes, while it is being compared with the log. */
 final class InsertOutcome {
@@ -38,6 +42,10 @@ final class InsertOutcome {
   // The new tombstones, as indexes of the request's receipts without items.
   final IntList matchedVoids = new IntArrayList();
   final IntList unmatchedVoids = new IntArrayList();
+
+  // The voids that another batch has a tombstone for. That batch may expire first.
+  final IntList repeatedMatchedVoids = new IntArrayList();
+  final IntList repeatedUnmatchedVoids = new IntArrayList();
 
   int outdatedCount;
   int voidedCount;
@@ -100,6 +108,11 @@ final class InsertOutcome {
     return countStoredBaskets() == 0 && revisions.isEmpty() && unmatchedVoids.isEmpty();
   }
 
+  LongStream streamRepeatedVoidKeys() {
+    return IntStream.concat(repeatedMatchedVoids.intStream(), repeatedUnmatchedVoids.intStream())
+        .mapToLong(index -> requireNonNull(request.hashes()).absentKeys().keys()[index]);
+  }
+
   private int countStoredBaskets() {
     return request.summary().basketCount() - skipped.cardinality();
   }
@@ -119,8 +132,8 @@ final class InsertOutcome {
 
   RecordFields completeFields(RecordFields.Builder fields) {
     return fields
-        .setMatchedTombstoneCount(matchedVoids.size())
-        .setUnmatchedTombstoneCount(unmatchedVoids.size())
+        .setMatchedTombstoneCount(matchedVoids.size() + repeatedMatchedVoids.size())
+        .setUnmatchedTombstoneCount(unmatchedVoids.size() + repeatedUnmatchedVoids.size())
         .setVoidedCount(voidedCount)
         .setUnmatchedCount(unmatchedCount)
         .build();
@@ -129,7 +142,9 @@ final class InsertOutcome {
   /** Returns what the log stores for the request. */
   EncodedBatch createBatch() throws IOException {
     int[] tombstones =
-        IntStream.concat(matchedVoids.intStream(), unmatchedVoids.intStream()).toArray();
+        Stream.of(matchedVoids, repeatedMatchedVoids, unmatchedVoids, repeatedUnmatchedVoids)
+            .flatMapToInt(IntList::intStream)
+            .toArray();
     EncodedBatch stored = request.skipBaskets(skipped, tombstones, idFields);
     return new EncodedBatch(createSummary(stored), stored.payload(), stored.hashes());
   }

@@ -152,6 +152,7 @@ final class InsertPlan {
     DayRange range = load.range();
     if (requireNonNull(action).isSkipped()
         || (range != null
+            && !options.named()
             && rules.isOverwrittenWith(range, inputs)
             && commit.hasStoredHours(range))) {
       if (!options.dryRun()) {

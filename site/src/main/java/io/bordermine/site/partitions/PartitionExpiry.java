@@ -55,14 +55,18 @@ public record PartitionExpiry(
     return dryRun || result.batchCount < MAX_GROUP_BATCHES;
   }
 
-  /** Expires in log order, so that no correction leaves before the batch that it corrects. */
+  /**
+   * Checks all batches, so that a refusal removes none, and expires the first group. Log order
+   * keeps a correction from leaving before the batch that it corrects.
+   */
   Result applyTo(PartitionLog log, FencedWrites fences) throws IOException {
-    long[] sequences =
+    long[] selected =
         log.streamBatches(range)
             .filter(this::selectsBatch)
-            .limit(dryRun ? Long.MAX_VALUE : MAX_GROUP_BATCHES)
             .mapToLong(RecordHeader::getSequence)
             .toArray();
+    long[] sequences =
+        LongStream.of(selected).limit(dryRun ? Long.MAX_VALUE : MAX_GROUP_BATCHES).toArray();
     long[] retainedSequences =
         LongStream.of(
                 log.index.findRetainedInserts(range.firstDay(), range.lastDay(), Integer.MAX_VALUE))
@@ -72,10 +76,10 @@ public record PartitionExpiry(
         LongStream.of(retainedSequences)
             .forEach(sequence -> RetentionPlan.checkKeptBatch(log.index.getHeader(sequence), day)));
     long[] purgedSequences = firstWindowDay.isPresent() ? new long[0] : retainedSequences;
-    fences.checkExpiry(fence, sequences);
-    fences.checkExpiry(fence, purgedSequences);
-    long basketCount = checkBatches(log, sequences);
-    long purgedBasketCount = checkBatches(log, purgedSequences);
+    checkBatches(log, fences, selected);
+    checkBatches(log, fences, purgedSequences);
+    long basketCount = countBaskets(log, sequences);
+    long purgedBasketCount = countBaskets(log, purgedSequences);
     if (!dryRun) {
       fences.history().addEvent(FenceHistory.Kind.REMOVAL, range, fence);
       LongStream.of(sequences).mapToObj(log.index::getHeader).forEach(log::addExpiry);
@@ -92,17 +96,21 @@ public record PartitionExpiry(
         retainedSequences.length - purgedSequences.length);
   }
 
-  /** Throws for shared receipts, or returns the number of baskets in the batches. */
-  private long checkBatches(PartitionLog log, long[] sequences) throws IOException {
-    long basketCount = 0;
-    for (long sequence : sequences) {
-      RecordHeader insert = log.index.getHeader(sequence);
-      if (!sources.isEmpty() && !force) {
-        new SharedReceipts(log).checkExpiry(insert, this::selectsBatch);
+  private void checkBatches(PartitionLog log, FencedWrites fences, long[] sequences)
+      throws IOException {
+    fences.checkExpiry(fence, sequences);
+    if (!sources.isEmpty() && !force) {
+      for (long sequence : sequences) {
+        new SharedReceipts(log).checkExpiry(log.index.getHeader(sequence), this::selectsBatch);
       }
-      basketCount += log.index.countRemainingBaskets(insert);
     }
-    return basketCount;
+  }
+
+  private static long countBaskets(PartitionLog log, long[] sequences) {
+    return LongStream.of(sequences)
+        .mapToObj(log.index::getHeader)
+        .mapToLong(log.index::countRemainingBaskets)
+        .sum();
   }
 
   private boolean selectsBatch(RecordHeader insert) {

@@ -127,7 +127,7 @@ final class ReceiptComparison {
 
   private void compareVoids() {
     ReceiptKeys voids = hashes.absentKeys();
-    LongSet unmatchedKeys = new LongOpenHashSet();
+    LongSet absentKeys = new LongOpenHashSet();
     for (int index = 0; index < voids.keys().length; index++) {
       long key = voids.keys()[index];
       long slot = table.findReceipt(key, voids.getPadding(index), 0);
@@ -136,15 +136,23 @@ final class ReceiptComparison {
           changeReceipt(slot, hashes.idHashes().length + index, voids.getPadding(index));
           outcome.matchedVoids.add(index);
         }
-      } else if ((replaces || options.load() != null)
-          && !table.matchedTombstones.contains(key)
-          && unmatchedKeys.add(key)) {
-        outcome.unmatchedCount++;
-        if (!table.unmatchedTombstones.contains(key)) {
-          outcome.unmatchedVoids.add(index);
-          hasNewKey = true;
-        }
+      } else if ((replaces || options.load() != null) && absentKeys.add(key)) {
+        addVoidOfAbsentReceipt(key, index);
       }
+    }
+  }
+
+  private void addVoidOfAbsentReceipt(long key, int index) {
+    if (table.matchedTombstones.contains(key)) {
+      outcome.repeatedMatchedVoids.add(index);
+      return;
+    }
+    outcome.unmatchedCount++;
+    if (table.unmatchedTombstones.contains(key)) {
+      outcome.repeatedUnmatchedVoids.add(index);
+    } else {
+      outcome.unmatchedVoids.add(index);
+      hasNewKey = true;
     }
   }
 

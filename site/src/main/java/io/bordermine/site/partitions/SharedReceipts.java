@@ -95,11 +95,45 @@ record SharedReceipts(PartitionLog log) {
   }
 
   /**
-   * Returns whether a load that has skipped all its receipts must be stored, so that {@link
-   * #checkExpiry} finds their ids. It need not be if earlier loads of its source have brought each
-   * one. Without a source, only an earlier request with the same receipts stands for it.
+   * Returns whether a load that changes nothing must be stored, so that its receipts and voids
+   * outlast other batches. It need not be if earlier loads of its source have brought each one.
+   * Without a source, only an earlier request with the same content stands for it.
    */
   boolean needsRecord(int epochDay, RecordFieldsOrBuilder fields, InsertOutcome outcome)
+      throws IOException {
+    return lacksSkippedIds(epochDay, fields, outcome) || lacksTombstones(epochDay, fields, outcome);
+  }
+
+  private boolean lacksTombstones(int epochDay, RecordFieldsOrBuilder fields, InsertOutcome outcome)
+      throws IOException {
+    LongSet keys = LongOpenHashSet.toSet(outcome.streamRepeatedVoidKeys());
+    if (keys.isEmpty() || fields.getNamed()) {
+      return !keys.isEmpty();
+    }
+    log.flushRecords();
+    BatchSummary request = outcome.request.summary();
+    List<RecordHeader> ownBatches =
+        log.streamBatches(DayRange.of(epochDay))
+            .filter(batch -> Partition.countTombstones(batch.fields()) > 0)
+            .filter(batch -> log.index.isActive(batch) && isLoadOf(batch, fields.getSource()))
+            .filter(batch ->
+                !fields.getSource().isEmpty()
+                    || batch.summary().contentHash() == request.contentHash())
+            .toList();
+    Partition partition = log.getPartition(epochDay);
+    for (RecordHeader batch : ownBatches.reversed()) {
+      if (!keys.isEmpty()) {
+        BasketHashes hashes = requireHashes(batch, partition);
+        Arrays.stream(hashes.absentKeys().keys())
+            .skip(countSkippedIds(batch, hashes))
+            .forEach(keys::remove);
+      }
+    }
+    return !keys.isEmpty();
+  }
+
+  /** {@link #checkExpiry} finds only the ids that a batch has stored. */
+  private boolean lacksSkippedIds(int epochDay, RecordFieldsOrBuilder fields, InsertOutcome outcome)
       throws IOException {
     if (outcome.skipped.isEmpty() || fields.getNamed()) {
       return !outcome.skipped.isEmpty();

@@ -80,7 +80,30 @@ public final class WritePlanner {
       InsertOptions options,
       WriteConditions conditions)
       throws IOException {
-    RetentionPlan.reinsertWrittenDates(log, batchId, epochDay, options);
+    return fences.runUnlessRefused(
+        conditions.fence(),
+        batchId,
+        () -> {
+          List<RecordHeader> reinserted =
+              RetentionPlan.reinsertWrittenDates(log, batchId, epochDay, options);
+          try {
+            return decideInsert(batchId, request, epochDay, datedByArrival, options, conditions);
+          } catch (BordermineException e) {
+            // The operator has yet to choose between a reinsertion and a purge.
+            RetentionPlan.appendTransitions(log, reinserted, Transition.TRANSITION_RETAIN);
+            throw e;
+          }
+        });
+  }
+
+  private WriteResult decideInsert(
+      String batchId,
+      EncodedBatch request,
+      int epochDay,
+      boolean datedByArrival,
+      InsertOptions options,
+      WriteConditions conditions)
+      throws IOException {
     FencedWrites.InsertExecutor executor =
         chosen -> {
           var plan = new InsertPlan(log, batchId, request, epochDay, datedByArrival, chosen);
@@ -146,9 +169,49 @@ public final class WritePlanner {
       @Nullable Fence fence,
       boolean mayPurge)
       throws IOException {
+    return fences.runUnlessRefused(
+        fence,
+        insert.getFirstSequence(),
+        () -> decideExpiry(insert, force, ignored, firstWindowDay, fence, mayPurge));
+  }
+
+  /** Throws the refusal that an expiry of a batch in the window would get, and changes nothing. */
+  public WriteResult previewExpiry(String batchId, boolean force, Predicate<String> ignored)
+      throws IOException {
+    RecordHeader insert = log.index.findInsert(batchId);
+    if (insert == null) {
+      throw createMissingBatchError(log.site, batchId);
+    }
+    checkNoErasure(insert);
+    if (log.isExpired(insert)) {
+      return new WriteResult(log.getSequence(), 0, true);
+    }
+    if (!force) {
+      new SharedReceipts(log).checkExpiry(insert, other -> ignored.test(other.batchId()));
+    }
+    return new WriteResult(log.getSequence(), log.index.countRemainingBaskets(insert), false);
+  }
+
+  public static BordermineException createMissingBatchError(String site, String batchId) {
+    return new BordermineException(
+        ErrorCode.NOT_FOUND, "site " + site + " has no batch " + batchId);
+  }
+
+  private static void checkNoErasure(RecordHeader insert) {
     Validation.checkArgument(
         !Erasures.isErasure(insert),
         "batch " + insert.batchId() + " records an erasure, and never expires");
+  }
+
+  private WriteResult decideExpiry(
+      RecordHeader insert,
+      boolean force,
+      Predicate<String> ignored,
+      int firstWindowDay,
+      @Nullable Fence fence,
+      boolean mayPurge)
+      throws IOException {
+    checkNoErasure(insert);
     fences.checkBatchExpiry(fence, insert, force);
     RecordHeader retain = log.index.findRetention(insert.getSequence());
     if (retain != null && !mayPurge) {
@@ -223,12 +286,12 @@ public final class WritePlanner {
   }
 
   public PartitionExpiry.Result expirePartitions(PartitionExpiry expiry) throws IOException {
-    return expiry.applyTo(log, fences);
+    return fences.runUnlessRefused(expiry.fence(), expiry, () -> expiry.applyTo(log, fences));
   }
 
   public ErasurePlan.Result eraseReceipt(ErasurePlan plan, boolean dryRun, @Nullable Fence fence)
       throws IOException {
-    return plan.applyTo(log, dryRun, inserts -> fences.checkErasure(fence, inserts));
+    return plan.applyTo(log, dryRun, inserts -> fences.selectsErasure(fence, inserts));
   }
 
   /** Throws if a batch of {@code range} has been retained since {@code fence}. */
@@ -237,7 +300,11 @@ public final class WritePlanner {
   }
 
   public RetentionPlan.Result changeRetention(RetentionPlan plan) {
-    return plan.applyTo(log);
+    RetentionPlan.Result result = plan.applyTo(log);
+    if (plan.transition() == Transition.TRANSITION_REINSERT && result.batchCount() > 0) {
+      fences.recordReinsertion(plan.range());
+    }
+    return result;
   }
 
   public Adoption.Result adoptBatches(Adoption adoption) throws IOException {

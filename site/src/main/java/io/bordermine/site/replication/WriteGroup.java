@@ -1,7 +1,6 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.core.SitePosition;
 import io.bordermine.site.WindowSettings;
 import io.bordermine.site.log.format.RecordHeader;
@@ -133,9 +132,7 @@ final class WriteGroup {
     copy.coordinatorRecord().requireMembership();
     RecordHeader insert = copy.getIndex().findInsert(expiry.batchId());
     if (insert == null) {
-      throw new BordermineException(
-          ErrorCode.NOT_FOUND,
-          "site " + copy.settings().getSite() + " has no batch " + expiry.batchId());
+      throw WritePlanner.createMissingBatchError(copy.settings().getSite(), expiry.batchId());
     }
     hasExpiry = true;
     int firstWindowDay =

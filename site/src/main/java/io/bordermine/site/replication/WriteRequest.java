@@ -50,7 +50,7 @@ public sealed interface WriteRequest {
       this(batchId, force, ignoredBatchIds, Set.of(), null, true);
     }
 
-    boolean ignoresBatch(String otherId) {
+    public boolean ignoresBatch(String otherId) {
       return ignoredBatchIds.contains(otherId)
           || ignoredPrefixes.stream().anyMatch(otherId::startsWith);
     }

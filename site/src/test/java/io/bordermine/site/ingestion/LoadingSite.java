@@ -18,13 +18,16 @@ import io.bordermine.site.log.format.ReceiptSummary;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.format.Revision;
 import io.bordermine.site.log.wire.RecordFields;
+import io.bordermine.site.log.wire.Transition;
 import io.bordermine.site.ndjson.NdjsonParser;
 import io.bordermine.site.partitions.Adoption;
 import io.bordermine.site.partitions.Content;
 import io.bordermine.site.partitions.DayRange;
+import io.bordermine.site.partitions.Fence;
 import io.bordermine.site.partitions.LoadAction;
 import io.bordermine.site.partitions.PartitionEntry;
 import io.bordermine.site.partitions.PartitionExpiry;
+import io.bordermine.site.partitions.RetentionPlan;
 import io.bordermine.site.partitions.WriteResult;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -144,6 +147,19 @@ final class LoadingSite {
 
   CompletableFuture<PartitionExpiry.Result> submitExpiry(DayRange range, String... sources) {
     return getService().expirePartitions(new PartitionExpiry(range, Set.of(sources), false, false));
+  }
+
+  void changeRetention(Transition transition) {
+    var plan = new RetentionPlan(transition, DayRange.ALL);
+    site.waitFor(getService().runCommand(planner -> planner.changeRetention(plan)));
+  }
+
+  Fence issueFence(long loadId) {
+    return site.waitFor(getService().issueFence(loadId));
+  }
+
+  String formatFence(long loadId) {
+    return "&fence=" + issueFence(loadId).formatText();
   }
 
   List<PartitionEntry> listPartitions() {

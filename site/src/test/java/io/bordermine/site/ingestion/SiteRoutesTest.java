@@ -153,7 +153,7 @@ class SiteRoutesTest {
     }
     assertReply(
         200,
-        "{\"sequence\":2,\"basketCount\":1,\"batchCount\":1,\"purgedBasketCount\":0,\"purgedBatchCount\":0}",
+        "{\"sequence\":2,\"basketCount\":1,\"batchCount\":1,\"purgedBasketCount\":0,\"purgedBatchCount\":0,\"keptBatchCount\":0}",
         sendRequest(primary, "DELETE", "/partitions?allDates=true"));
     putText("b?operation=create&date=none", "tea");
     assertReply(200, "\"date\":null", sendRequest(replica, "GET", "/batches"));

@@ -1,5 +1,6 @@
 package io.bordermine.coordinator.engine.storage;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
@@ -17,6 +18,6 @@ class FetchLimitTest extends LaggingFollowerTest {
         Duration.ofSeconds(1)
             .multipliedBy(RECORD_COUNT * (5L << 20) / 4)
             .dividedBy(bytesPerSecond));
-    assertEquals(leader.getLog().getWrittenEnd(), followerLog.getWrittenEnd());
+    assertEquals(leader.getLog().getWrittenEnd(), requireNonNull(followerLog).getWrittenEnd());
   }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A follower that lacks several fetches of the leader's reply log. */
 abstract class LaggingFollowerTest {
@@ -21,7 +22,7 @@ abstract class LaggingFollowerTest {
 
   final Simulation simulation = new Simulation(1);
   final SimulatedNode follower = simulation.addNode("follower");
-  ReplyLog followerLog;
+  @Nullable ReplyLog followerLog;
 
   /** Returns the leader's replicator. */
   LogReplicator startLaggingFollower(int bytesPerSecond) throws IOException {

@@ -67,6 +67,13 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
   /** Inserts, or with {@code replaces} upserts, {@code receipts} as part of {@code write}. */
   Counts writeReceipts(Write write, List<Basket> receipts, boolean replaces, boolean isTill) {
     Counts counts = Counts.ZERO;
+    boolean hasNewVoid =
+        receipts.stream()
+            .anyMatch(receipt ->
+                findTombstone(receipt.id()).isEmpty()
+                    && findLiveVersion(receipt.id()).isEmpty()
+                    && receipt.items().isEmpty()
+                    && (replaces || !isTill));
     for (Basket receipt : receipts) {
       counts =
           counts.add(
@@ -74,8 +81,7 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
                   ? writeVoid(write, receipt.id(), replaces, isTill)
                   : writeReceipt(write, receipt, replaces, isTill));
     }
-    boolean addsReceipts =
-        counts.inserted() > counts.replaced() || write.tombstones.containsValue(false);
+    boolean addsReceipts = counts.inserted() > counts.replaced() || hasNewVoid;
     // A new receipt may be one of the baskets whose ids the site does not know.
     if (addsReceipts
         && !isAdditional(write.key)
@@ -198,9 +204,7 @@ record PartitionModel(List<Write> writes, Set<Refusal> refusals) {
       return Counts.ofRemoved(1);
     }
     Optional<Boolean> hasMatched = findTombstone(id);
-    if (hasMatched.isEmpty()) {
-      write.tombstones.put(id, false);
-    }
+    write.tombstones.put(id, hasMatched.orElse(false));
     return hasMatched.orElse(false) ? Counts.ZERO : Counts.UNMATCHED;
   }
 

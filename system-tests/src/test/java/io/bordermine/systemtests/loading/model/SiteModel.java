@@ -394,6 +394,7 @@ public final class SiteModel {
         selectWrites(
             write -> !write.isOverwritten && write.hasContent() && dates.contains(write.date));
     return load.operation() == Operation.OVERWRITE
+        && load.key().batchId() == null
         && stored.size() == dates.size()
         && stored.stream()
             .allMatch(write ->
