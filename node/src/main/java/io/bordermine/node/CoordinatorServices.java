@@ -27,7 +27,8 @@ public record CoordinatorServices(
   public static CoordinatorServices start(NodeContext context) throws IOException {
     CoordinatorStore store = openStore(context);
     store.setFoundingSites(context.cluster().foundingSites());
-    NodeRuntime runtime = context.platform().createRuntime("engine");
+    NodeRuntime runtime =
+        store.getDiskMonitor().monitorRuntime(context.platform().createRuntime("engine"));
     String host = context.cluster().createEndpoint(context.processId()).getHost();
     if (listPeers(context).stream().allMatch(peer -> peer.getHost().equals(host))) {
       long machineId = context.platform().getMachineId();

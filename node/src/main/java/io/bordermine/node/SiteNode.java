@@ -22,7 +22,8 @@ public final class SiteNode {
       MeterRegistry registry) {
     loop = runtime.loop();
     ingestion = new IngestionService(runtime, settings, registry);
-    border = new BorderService(runtime, borderSettings, ingestion.getLog(), registry);
+    border =
+        new BorderService(ingestion.getRuntime(), borderSettings, ingestion.getLog(), registry);
   }
 
   public void start() {
@@ -44,10 +45,11 @@ public final class SiteNode {
     return ingestion;
   }
 
-  /** Returns why the copy has not caught up, or "" if it serves or is a spare that is ready. */
+  /** Returns "" if the disk works, and the node serves or is a spare that has caught up. */
   public String getNotReadyReason() {
     CommittedLog.State state = ingestion.getLog().getState();
-    if (state.committed() == null && !ingestion.getLog().isSpare()) {
+    if (ingestion.getLog().hasFailedDisk()
+        || (state.committed() == null && !ingestion.getLog().isSpare())) {
       return ingestion.getSite() + ": " + state.problem();
     }
     // Only a node that has caught up checks its files, which each start repeats.

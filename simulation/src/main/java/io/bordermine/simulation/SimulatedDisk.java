@@ -24,7 +24,7 @@ public final class SimulatedDisk {
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
   private boolean full;
-  private boolean hasWriteErrors;
+  private DiskFault callFault = DiskFault.NONE;
   private boolean almostFull;
   private long capacityBytes = Long.MAX_VALUE;
   private long syncCount;
@@ -78,9 +78,14 @@ public final class SimulatedDisk {
     this.full = full;
   }
 
-  /** Makes every later modification fail, also an overwrite that a full disk permits. */
-  public void failWrites() {
-    hasWriteErrors = true;
+  /** Unlike a full disk, a fault of the writes also affects an overwrite. */
+  public void setFault(DiskFault fault) {
+    callFault = fault;
+  }
+
+  /** Returns whether a call of the next task may block, also after a scheduled fault. */
+  boolean mayBlock() {
+    return callFault.blocksCalls() || fault != null;
   }
 
   /** Sets the size from which {@link Disk} reports the free space. It limits no write. */
@@ -203,7 +208,7 @@ public final class SimulatedDisk {
 
     @Override
     public void syncDirectory() throws IOException {
-      beginModification();
+      beginSync();
       unsyncedChanges.forEach(change -> change.accept(durableFiles));
       unsyncedChanges.clear();
       syncCount++;
@@ -238,12 +243,22 @@ public final class SimulatedDisk {
         cancelFault();
         scheduledFault.run();
       }
+      blockDuring(DiskFault.BLOCKED_WRITES);
       if (!processRunning.getAsBoolean()) {
         throw new IOException("the simulated process has ended");
       }
-      if (hasWriteErrors) {
+      if (callFault == DiskFault.FAILED_WRITES) {
         throw new IOException("Input/output error");
       }
+    }
+
+    void beginSync() throws IOException {
+      blockDuring(DiskFault.BLOCKED_SYNCS);
+      beginModification();
+    }
+
+    void blockDuring(DiskFault blockingFault) {
+      BlockableTask.blockWhile(() -> callFault == blockingFault && processRunning.getAsBoolean());
     }
   }
 
@@ -264,7 +279,8 @@ public final class SimulatedDisk {
 
     @Override
     public void read(long offset, ByteBuffer target) throws IOException {
-      if (isUnreadable(offset, target.remaining())) {
+      mount.blockDuring(DiskFault.BLOCKED_READS);
+      if (callFault == DiskFault.FAILED_READS || isUnreadable(offset, target.remaining())) {
         throw new IOException("Input/output error");
       }
       getOpenFile().read(offset, target);
@@ -295,7 +311,7 @@ public final class SimulatedDisk {
 
     @Override
     public void sync() throws IOException {
-      mount.beginModification();
+      mount.beginSync();
       getOpenFile().sync();
       syncCount++;
     }

@@ -69,12 +69,14 @@ public final class SimulatedNode {
     }
     SimulatedProcess started = new SimulatedProcess(simulation, this);
     process = started;
-    Executor workers = task -> started.executeWithin(maxWorkerDelay, task);
+    Executor workers =
+        task -> started.executeWithin(maxWorkerDelay, () -> started.runPoolTask(task));
     return new NodeRuntime(
         started,
         simulation.getNetwork().attachProcess(started),
         disk.mount(started::isRunning),
         task -> started.executeWithin(MAX_DISK_DELAY, () -> started.runDiskTask(task)),
+        task -> started.execute(() -> started.runDiskTask(task)),
         workers,
         workers,
         parallelism,

@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a node's process, from its start to its crash, and its event loop. */
 final class SimulatedProcess implements EventLoop {
+  private static final Duration BLOCKED_CALL_INTERVAL = Duration.ofMillis(100);
+
   final Map<String, Listener> listeners = new HashMap<>();
   private final Simulation simulation;
   private final SimulatedNode node;
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
   // Monotonic clocks of different processes are not comparable.
   private final long clockOrigin;
+  private final Queue<Runnable> deferredPoolTasks = new ArrayDeque<>();
+  private boolean hasBlockedTask;
   private boolean paused;
 
   /** The disk's sync count at the start of the running disk task, or -1. */
@@ -60,17 +64,54 @@ final class SimulatedProcess implements EventLoop {
   }
 
   void runDiskTask(Runnable task) {
-    initialSyncCount = node.getDisk().getSyncCount();
-    try {
+    runPoolTask(() -> {
+      initialSyncCount = node.getDisk().getSyncCount();
+      try {
+        task.run();
+      } finally {
+        initialSyncCount = -1;
+      }
+    });
+  }
+
+  /** A blocked task may hold a lock, so it stops all pools, and only the event loop goes on. */
+  void runPoolTask(Runnable task) {
+    if (hasBlockedTask) {
+      deferredPoolTasks.add(task);
+    } else if (node.getDisk().mayBlock()) {
+      continueTask(new BlockableTask(task));
+    } else {
       task.run();
-    } finally {
-      initialSyncCount = -1;
+    }
+  }
+
+  private void continueTask(BlockableTask task) {
+    hasBlockedTask = false;
+    hasBlockedTask = !task.resumeTask();
+    if (hasBlockedTask) {
+      simulation.schedule(BLOCKED_CALL_INTERVAL, () -> retryBlockedTask(task));
+    }
+    while (!hasBlockedTask && isRunning() && !deferredPoolTasks.isEmpty()) {
+      runPoolTask(deferredPoolTasks.remove());
+    }
+  }
+
+  /** The task of a process that has ended unwinds, which releases its thread. */
+  private void retryBlockedTask(BlockableTask task) {
+    readyTasks.add(() -> continueTask(task));
+    if (isRunning()) {
+      runReadyTasks();
+    } else {
+      task.runUntilStopped();
     }
   }
 
   /** A disk task runs at once, but sees and delivers its result after the time of its syncs. */
   private long getTaskTime() {
-    long syncCount = initialSyncCount < 0 ? 0 : node.getDisk().getSyncCount() - initialSyncCount;
+    long syncCount =
+        initialSyncCount < 0 || hasBlockedTask
+            ? 0
+            : node.getDisk().getSyncCount() - initialSyncCount;
     return simulation.getNanoTime() + syncCount * node.getSyncDuration().toNanos();
   }
 

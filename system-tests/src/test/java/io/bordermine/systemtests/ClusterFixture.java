@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.cli.cluster.LocalCluster;
+import io.bordermine.cli.cluster.ReadinessProbe;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.node.configuration.ClusterConfiguration;
 import java.io.IOException;
@@ -111,6 +112,12 @@ public final class ClusterFixture implements AutoCloseable {
         return;
       }
       Thread.sleep(50);
+    }
+  }
+
+  public boolean isReady(String processId) throws InterruptedException {
+    try (var probe = new ReadinessProbe(directory, openCluster().getConfiguration())) {
+      return probe.fetchNotReadyReason(processId).isEmpty();
     }
   }
 

@@ -3,9 +3,10 @@ package io.bordermine.systemtests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.client.ApiRequest;
 import io.bordermine.client.BordermineClient;
@@ -93,26 +94,21 @@ final class SecuredFailoverTest {
     analyst.getSavedResults().deleteEntry("by analyst");
   }
 
-  /** Expected to fail. Every audit log fails, so the outcome does not depend on the leader. */
   @Test
   void leaderThatCannotWriteItsAuditLogIsNotReady() throws Exception {
     cluster = ClusterFixture.startDeployment(directory, HOST_LIST.replaceAll("site small.*\n", ""));
-    for (String coordinator : COORDINATORS) {
-      Files.deleteIfExists(getAuditFile(coordinator));
-      Files.createDirectory(getAuditFile(coordinator));
-    }
-    analyst = SecurityTest.createClient(directory, "analyst", Duration.ofSeconds(3));
-    ClusterFixture.waitUntil(
-        "a query fails at the audit log",
-        () ->
-            assertThrows(
-                    BordermineException.class,
-                    () -> analyst.runQuery(createQuery(Map.of()), _ -> {}))
-                .toString()
-                .contains("cannot write its audit log"));
-    // Waits until the running processes are ready.
-    cluster.startProcesses();
-    abort("known bug C745: all coordinators are ready, while every query fails");
+    analyst = SecurityTest.createClient(directory, "analyst", Duration.ofSeconds(60));
+    administrator = SecurityTest.createAdministratorClient(directory);
+    String leader = findLeader();
+    Files.deleteIfExists(getAuditFile(leader));
+    Files.createDirectory(getAuditFile(leader));
+
+    analyst.runQuery(createQuery(Map.of()), _ -> {});
+    assertNotEquals(leader, findLeader());
+    assertFalse(cluster.isReady(leader));
+
+    Files.delete(getAuditFile(leader));
+    ClusterFixture.waitUntil("the former leader is ready", () -> cluster.isReady(leader));
   }
 
   /** The successor has the vector of the absent site, but has never received its dates. */

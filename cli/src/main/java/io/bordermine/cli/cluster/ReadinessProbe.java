@@ -11,13 +11,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 
 /** A client of {@code /health/ready}. */
-final class ReadinessProbe implements AutoCloseable {
+public final class ReadinessProbe implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final ClusterConfiguration cluster;
   private final HttpClient client;
 
-  ReadinessProbe(Path directory, ClusterConfiguration cluster) {
+  public ReadinessProbe(Path directory, ClusterConfiguration cluster) {
     this.cluster = cluster;
     var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (cluster.caFile() != null) {
@@ -27,7 +27,7 @@ final class ReadinessProbe implements AutoCloseable {
   }
 
   /** Returns an empty string if the process is ready. */
-  String fetchNotReadyReason(String processId) throws InterruptedException {
+  public String fetchNotReadyReason(String processId) throws InterruptedException {
     try {
       HttpResponse<String> response = sendRequest(processId, "/health/ready");
       // Another cluster on the same ports also answers 200.

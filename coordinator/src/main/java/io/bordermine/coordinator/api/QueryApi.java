@@ -158,6 +158,10 @@ public final class QueryApi implements AutoCloseable {
     nodeProblemSource = source;
   }
 
+  public AuditLog getAuditLog() {
+    return audit;
+  }
+
   /** Replaces the limits' constant {@code minDisclosedCount}. Must precede the registration. */
   public void setSettings(SettingsService newSettings) {
     settings = newSettings;

@@ -40,6 +40,7 @@ import io.bordermine.protocol.wire.SiteAssignment;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.runtime.health.DiskMonitor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,6 +69,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   private final EventLoop loop;
   private final RandomGenerator random;
   private final StateLog log;
+  private final DiskMonitor disk;
 
   private final ValueReplicator attachmentReplicator;
   private final ValueFiles attachmentFiles;
@@ -88,13 +90,15 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   private record Subscription(Executor executor, Listener listener) {}
 
   CoordinatorStore(
-      NodeRuntime runtime,
+      DiskMonitor disk,
       String id,
       List<NodeEndpoint> peers,
       StateLog log,
       List<SiteNodes> initialSites,
       @Nullable PeerValues simulatedPeers)
       throws IOException {
+    NodeRuntime runtime = disk.getRuntime();
+    this.disk = disk;
     this.loop = runtime.loop();
     this.random = runtime.random();
     this.log = log;
@@ -113,6 +117,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
                 runtime,
                 attachmentFiles,
                 simulatedPeers == null ? attachmentReplicator : simulatedPeers));
+    disk.start(() -> {});
     log.start(new RoleHandler());
   }
 
@@ -134,8 +139,9 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   public static CoordinatorStore openSingle(
       NodeRuntime runtime, String id, List<SiteNodes> initialSites, @Nullable Disk memory)
       throws IOException {
+    var disk = new DiskMonitor(runtime, false);
     return new CoordinatorStore(
-        runtime, id, List.of(), new LocalStateLog(runtime, id, memory), initialSites, null);
+        disk, id, List.of(), new LocalStateLog(disk.getRuntime(), id, memory), initialSites, null);
   }
 
   /**
@@ -150,8 +156,9 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
       List<SiteNodes> initialSites,
       @Nullable Disk memory)
       throws IOException {
-    var log = new RaftStateLog(runtime, settings, memory);
-    return new CoordinatorStore(runtime, settings.id(), settings.peers(), log, initialSites, null);
+    var disk = new DiskMonitor(runtime, true);
+    var log = new RaftStateLog(disk, settings, memory);
+    return new CoordinatorStore(disk, settings.id(), settings.peers(), log, initialSites, null);
   }
 
   @Override
@@ -360,6 +367,7 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
   /** Returns why this coordinator is not ready; empty if it has caught up and knows the leader. */
   public Optional<String> findProblem() {
     return log.findProblem()
+        .or(disk.getHealth()::findProblem)
         .or(() ->
             log.getState().isInitialized()
                 ? Optional.empty()
@@ -367,9 +375,14 @@ public final class CoordinatorStore implements ClusterStateStore, AutoCloseable 
         .or(documents::findProblem);
   }
 
+  /** A leader whose disk has a problem hands over, whichever component has met it. */
+  public DiskMonitor getDiskMonitor() {
+    return disk;
+  }
+
   @Override
   public void close() {
-
+    disk.cancel();
     attachmentReplicator.close();
     log.close();
   }

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 final class FailingDisk implements Disk {
   /** The state of the device, which outlives a process. */
   static final class Faults {
-    Predicate<String> isUnreadable = _ -> false;
+    volatile Predicate<String> isUnreadable = _ -> false;
 
     /** This many syncs succeed, and then {@link #failingSyncCount} fail. */
     int successfulSyncCount;

@@ -4,7 +4,6 @@ import static io.bordermine.coordinator.state.RaftGroupFixture.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.state.RaftGroupFixture.Member;
 import io.bordermine.core.Cut;
@@ -15,8 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.segmented.LogWorkerStall;
 import org.junit.jupiter.api.Tag;
@@ -69,25 +66,19 @@ class LeaderDiskTest {
     }
   }
 
-  /** Expected to fail: the probe of the disk reads nothing. */
   @Test
   void leaderWhoseReadsFailLeaves() throws Exception {
     try (var group = new RaftGroupFixture(directory, 3)) {
       group.waitUntilReady();
       Member leader = group.waitForLeader();
-      var hasFailedRead = new AtomicBoolean();
-      leader.faults.isUnreadable =
-          _ -> {
-            hasFailedRead.set(true);
-            return true;
-          };
-      var save = StoreFixtures.saveResult(leader.getStore(), "result", new byte[100]);
-      waitUntil(() -> hasFailedRead.get() || save.isDone());
-      // The disk is probed several times meanwhile.
-      Thread.sleep(3000);
-      assertNotEquals(Future.State.SUCCESS, save.state());
-      waitUntil(leader::isReady);
-      abort("known bug C744: the leader stays ready, and no follower can copy a saved result");
+      leader.faults.isUnreadable = _ -> true;
+      var save = StoreFixtures.saveResult(leader.getStore(), "failed", new byte[100]);
+      assertReplaced(group, leader);
+      waitUntil(save::isCompletedExceptionally);
+      StoreFixtures.saveResult(group.waitForLeader().getStore(), "saved", new byte[100]).get();
+
+      leader.faults.isUnreadable = _ -> false;
+      group.waitUntilReady();
     }
   }
 

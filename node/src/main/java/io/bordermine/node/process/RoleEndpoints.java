@@ -70,6 +70,7 @@ record RoleEndpoints(
             context.metrics());
     Supplier<List<UpgradeApi.NodeRelease>> processSource =
         () -> listReleases(context.cluster(), network);
+    queries.getAuditLog().reportFailures(services.store().getDiskMonitor());
     queries.setSettings(services.settings());
     queries.setProcessSource(processSource);
     queries.setWarningSource(() -> listWarnings(context.cluster(), network, services));

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,15 @@ public final class ProcessExecutors implements AutoCloseable {
   private final List<ThreadEventLoop> loops;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final ExecutorService diskExecutor;
+  private final ExecutorService isolatedExecutor =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          createThreadFactory("isolated-"),
+          new ThreadPoolExecutor.DiscardPolicy());
   private final ExecutorService workers;
   private final ExecutorService backgroundWorkers;
   private final int parallelism;
@@ -64,7 +74,15 @@ public final class ProcessExecutors implements AutoCloseable {
   public NodeRuntime createRuntime(Network network, Disk disk) {
     ThreadEventLoop loop = loops.get(nextLoopIndex.getAndIncrement() % loops.size());
     return new NodeRuntime(
-        loop, network, disk, diskExecutor, workers, backgroundWorkers, parallelism, random);
+        loop,
+        network,
+        disk,
+        diskExecutor,
+        isolatedExecutor,
+        workers,
+        backgroundWorkers,
+        parallelism,
+        random);
   }
 
   /**
@@ -87,7 +105,8 @@ public final class ProcessExecutors implements AutoCloseable {
   @Override
   public void close() {
     loops.forEach(ThreadEventLoop::close);
-    List.of(diskExecutor, workers, backgroundWorkers).forEach(ExecutorService::shutdownNow);
+    List.of(diskExecutor, isolatedExecutor, workers, backgroundWorkers)
+        .forEach(ExecutorService::shutdownNow);
   }
 
   private static ThreadFactory createThreadFactory(String namePrefix) {

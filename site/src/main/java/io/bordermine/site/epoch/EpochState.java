@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * STORED          all have stored it                                   RECONCILING in the pair,
  *                                                                      VOTING as spare, or IDLE
  * RECONCILING     both have stored its generation, or another votes    VOTING
+ * any             the disk cannot store an epoch, but two others can   IDLE
  * any             the change has failed, or the epoch is superseded    IDLE
  * </pre>
  *
@@ -83,7 +84,7 @@ public final class EpochState {
 
   /** It runs after all earlier writes to the log, and is repeated until it succeeds. */
   public sealed interface DiskTask {
-    /** Ends with {@link #onLogRead}. */
+    /** Ends with {@link #onLogRead}. If the disk blocks, a running write must not commit. */
     record ReadLog() implements DiskTask {}
 
     /** Stores {@code epoch} and then, unless it is 0, a generation; see {@link #onEpochStored}. */
@@ -203,9 +204,12 @@ public final class EpochState {
     advance();
   }
 
-  public void onCondition(DiskCondition disk, boolean caughtUp) {
-    if (own.getDisk() != disk || own.getCaughtUp() != caughtUp) {
-      own.setDisk(disk).setCaughtUp(caughtUp);
+  public void onCondition(DiskCondition disk, boolean canOverwrite, boolean caughtUp) {
+    boolean cannotStore = disk == DiskCondition.FAILED && !canOverwrite;
+    if (own.getDisk() != disk
+        || own.getCannotStore() != cannotStore
+        || own.getCaughtUp() != caughtUp) {
+      own.setDisk(disk).setCannotStore(cannotStore).setCaughtUp(caughtUp);
       advance();
     }
   }
@@ -216,8 +220,15 @@ public final class EpochState {
     advance();
   }
 
+  /** Returns false once the process has abandoned the change that led to {@code epoch}. */
+  public boolean isStoring(SiteEpoch epoch) {
+    return own.getPhase() == Phase.STORING && own.getChangeId() == epoch.getId();
+  }
+
   public void onEpochStored(SiteEpoch epoch) {
-    requirePhase(Phase.STORING);
+    if (!isStoring(epoch)) {
+      return;
+    }
     own.setEpoch(epoch).setPhase(Phase.STORED);
     needsConfirmation = epoch.getSpareProcess() != 0;
     successions.onEpochStored(epoch);
@@ -251,7 +262,7 @@ public final class EpochState {
     if (own.getPhase() != Phase.RECOVERING && isSuperseded()) {
       serving = false;
     }
-    while (!awaitsDisk(own) && applyTransition()) {
+    while (shouldYieldToOthers() ? abandonChange() : (!awaitsDisk(own) && applyTransition())) {
       stalledMillis = 0;
       phaseMillis = 0;
     }
@@ -268,6 +279,38 @@ public final class EpochState {
       selectFollowedPair();
     }
     publishState();
+  }
+
+  /** Returns whether the others could go on without this disk, but would wait for it. */
+  private boolean shouldYieldToOthers() {
+    if (!own.getCannotStore() || !successions.canOthersFormPair(own.build())) {
+      return false;
+    }
+    return switch (own.getPhase()) {
+      case VOTING, RECONCILING -> true;
+      case STORING -> !mustStayInSurvey();
+      default -> false;
+    };
+  }
+
+  /** Leaving a survey fails it, which helps only if the next one need not wait for this disk. */
+  private boolean mustStayInSurvey() {
+    return findSurveyLeader()
+        .map(NodeState::getChange)
+        .filter(change -> change.getStep() != Step.COMPLETE)
+        .filter(change ->
+            (surveyorId != own.getProcessId() && isOptional(own.getProcessId(), change))
+                || !isOptionalInNextSurvey())
+        .isPresent();
+  }
+
+  private boolean isOptionalInNextSurvey() {
+    SurveyPlan plan = createPlan();
+    return plan.findWait().isEmpty() && isOptional(own.getProcessId(), plan.createChange(0));
+  }
+
+  private static boolean isOptional(long processId, Change change) {
+    return change.getOptionalProcessesList().contains(processId);
   }
 
   private boolean applyTransition() {
@@ -375,7 +418,8 @@ public final class EpochState {
             .filter(peer -> peer.getPhase() == Phase.VOTING)
             .map(NodeState::getEpoch)
             .filter(voted -> voted.getSpareProcess() == own.getProcessId())
-            .filter(voted -> voted.getNumber() > own.getEpoch().getNumber())
+            .filter(voted ->
+                voted.getNumber() > Math.max(own.getEpoch().getNumber(), own.getAttemptedEpoch()))
             .max(Epochs.ORDER);
     epoch.ifPresent(voted -> {
       leaveEpoch(voted.getId(), 0, activeRole.role() == SiteRole.FOLLOWER);
@@ -397,10 +441,12 @@ public final class EpochState {
     List<NodeState> participants = plan.listParticipants();
     int rank =
         participants.stream().map(NodeState::getProcessId).toList().indexOf(own.getProcessId());
+    // A leader cannot complete its survey before it has stored the epoch.
+    int delayCount = rank + (own.getCannotStore() ? participants.size() : 0);
     if (wait == null
         && rank >= 0
         && participants.stream().noneMatch(NodeState::getBusy)
-        && stalledMillis >= rank * SURVEY_DELAY_MILLIS) {
+        && stalledMillis >= delayCount * SURVEY_DELAY_MILLIS) {
       Change.Builder change = Change.newBuilder().setStep(Step.SURVEY);
       participants.stream()
           .filter(state -> state.getProcessId() != own.getProcessId())
@@ -424,15 +470,16 @@ public final class EpochState {
     diskTask = new DiskTask.ReadLog();
   }
 
-  private boolean continueSurvey() {
-    boolean leads = surveyorId == own.getProcessId();
-    Optional<NodeState> leader =
-        leads
+  private Optional<NodeState> findSurveyLeader() {
+    return (surveyorId == own.getProcessId()
             ? Optional.of(own.build())
-            : peers
-                .findConnected(surveyorId)
-                .filter(peer -> peer.getChangeId() == own.getChangeId());
-    if (leader.filter(NodeState::hasChange).isEmpty()) {
+            : peers.findConnected(surveyorId))
+        .filter(leader -> leader.getChangeId() == own.getChangeId() && leader.hasChange());
+  }
+
+  private boolean continueSurvey() {
+    Optional<NodeState> leader = findSurveyLeader();
+    if (leader.isEmpty()) {
       return abandonChange();
     }
     Change change = leader.get().getChange();
@@ -446,7 +493,7 @@ public final class EpochState {
     if (change.getStep() == Step.COMPLETE) {
       return startStoredEpoch();
     }
-    return leads && leadSurvey(change);
+    return surveyorId == own.getProcessId() && leadSurvey(change);
   }
 
   private boolean leadSurvey(Change change) {
@@ -461,13 +508,20 @@ public final class EpochState {
     }
     if (!invited.stream()
         .filter(peer -> mayStore(peer.getProcessId(), change))
-        .allMatch(isInChange(Phase.STORED))) {
+        .allMatch(peer -> isInChange(Phase.STORED).test(peer) || isExempt(peer, change))) {
       return false;
     }
     boolean awaitsReplacement =
         change.getStep() == Step.STORE_AT_MEMBERS && change.getReplacementsCount() > 0;
     own.getChangeBuilder().setStep(awaitsReplacement ? Step.STORE_AT_REPLACEMENTS : Step.COMPLETE);
     return true;
+  }
+
+  /** A process outside the pair has stopped serving when it begins to store the epoch. */
+  private boolean isExempt(NodeState peer, Change change) {
+    return peer.getCannotStore()
+        && isOptional(peer.getProcessId(), change)
+        && isInChange(Phase.STORING).test(peer);
   }
 
   /** The answers may name other members than the states on which the survey began. */
@@ -545,7 +599,7 @@ public final class EpochState {
   private boolean storeEpoch(SiteEpoch epoch, long generation) {
     serving &= Epochs.isInPair(own.getProcessId(), epoch);
     needsConfirmation |= epoch.getSpareProcess() != 0;
-    own.setPhase(Phase.STORING);
+    own.setPhase(Phase.STORING).setAttemptedEpoch(epoch.getNumber());
     diskTask = new DiskTask.StoreEpoch(epoch, generation);
     return true;
   }

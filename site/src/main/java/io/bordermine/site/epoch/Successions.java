@@ -27,7 +27,9 @@ final class Successions {
   }
 
   static long getMaxEpochNumber(NodeState state) {
-    return Math.max(state.getEpoch().getNumber(), Epochs.getReconciledEpoch(state.getGeneration()));
+    return Math.max(
+        Math.max(state.getEpoch().getNumber(), state.getAttemptedEpoch()),
+        Epochs.getReconciledEpoch(state.getGeneration()));
   }
 
   void advanceTime(long millis, SiteEpoch epoch) {
@@ -82,6 +84,17 @@ final class Successions {
                 Epochs.containsMember(Epochs.listOtherMembers(own.getEpoch()), peer.getMember()));
   }
 
+  /** Returns whether two other members of the stored epoch could form a pair. */
+  boolean canOthersFormPair(NodeState own) {
+    return peers.listConnected().stream()
+            .filter(peer ->
+                peer.getPhase() != Phase.RECOVERING && peer.getDisk() != DiskCondition.FAILED)
+            .filter(
+                peer -> Epochs.containsMember(own.getEpoch().getMembersList(), peer.getMember()))
+            .count()
+        >= Epochs.PAIR_SIZE;
+  }
+
   static long getPartnerId(NodeState own) {
     SiteEpoch epoch = own.getEpoch();
     return own.getProcessId() == epoch.getPrimaryProcess()
@@ -90,7 +103,9 @@ final class Successions {
   }
 
   Optional<SiteEpoch.Builder> findSuccessor(NodeState own) {
-    return findFailover(own).or(() -> findMemberChange(own));
+    return own.getCannotStore()
+        ? Optional.empty()
+        : findFailover(own).or(() -> findMemberChange(own));
   }
 
   private Optional<SiteEpoch.Builder> findFailover(NodeState own) {
@@ -126,7 +141,10 @@ final class Successions {
 
   private Optional<SiteEpoch.Builder> findMemberChange(NodeState own) {
     SiteEpoch epoch = own.getEpoch();
-    Optional<NodeState> replica = findVoter(epoch.getReplicaProcess(), own).filter(peers::isFresh);
+    Optional<NodeState> replica =
+        findVoter(epoch.getReplicaProcess(), own)
+            .filter(peers::isFresh)
+            .filter(peer -> !peer.getCannotStore());
     if (own.getProcessId() != epoch.getPrimaryProcess() || replica.isEmpty()) {
       return Optional.empty();
     }

@@ -201,6 +201,7 @@ final class SurveyPlan {
     return Change.newBuilder()
         .setStep(Change.Step.STORE_AT_MEMBERS)
         .setSuccessor(successor)
+        .addAllOptionalProcesses(listOptionalProcesses(ordered, successor.build()))
         .setReconciledEpoch(reconciledEpoch)
         .setCommitted(
             ordered.stream()
@@ -210,6 +211,21 @@ final class SurveyPlan {
         .addAllReplacements(
             ordered.stream().filter(this::isReplacement).map(NodeState::getProcessId).toList())
         .build();
+  }
+
+  /** As after a failover, every epoch leads to {@code successor} if two of its members store it. */
+  private List<Long> listOptionalProcesses(List<NodeState> ordered, SiteEpoch successor) {
+    List<NodeState> pair = ordered.subList(0, Epochs.PAIR_SIZE);
+    boolean isPairSufficient =
+        successor.getAcceptedLossEpoch() != successor.getNumber()
+            && epochs.stream()
+                .allMatch(epoch ->
+                    pair.stream()
+                        .allMatch(copy ->
+                            Epochs.containsMember(epoch.getMembersList(), copy.getMember())));
+    return isPairSufficient
+        ? ordered.stream().skip(Epochs.PAIR_SIZE).map(NodeState::getProcessId).toList()
+        : List.of();
   }
 
   private boolean isReplacement(NodeState state) {
@@ -227,9 +243,11 @@ final class SurveyPlan {
             .reversed();
     List<NodeState> ordered = new ArrayList<>(listParticipants());
     ordered.sort(bestLogFirst);
+    ordered.sort(Comparator.comparing(this::isReplaceable));
     NodeState best = ordered.removeFirst();
     ordered.sort(
-        Comparator.comparingLong((NodeState state) -> -countRecordsBeyond(state, best))
+        Comparator.comparing(this::isReplaceable)
+            .thenComparingLong(state -> -countRecordsBeyond(state, best))
             .thenComparing(state -> !areConnected(state, best))
             .thenComparing(state -> state.getDisk() == DiskCondition.FAILED));
     boolean secondWasPrimary =
@@ -237,6 +255,32 @@ final class SurveyPlan {
             ordered.getFirst().getMember(), Epochs.getPrimary(epochs.getFirst()));
     ordered.add(secondWasPrimary ? 1 : 0, best);
     return ordered;
+  }
+
+  /**
+   * Returns whether the disk of {@code state} fails, and its only partner since its last
+   * reconciliation has every record that either may have served.
+   */
+  private boolean isReplaceable(NodeState state) {
+    SiteEpoch epoch = state.getEpoch();
+    List<SiteMember> pair = List.of(Epochs.getPrimary(epoch), Epochs.getReplica(epoch));
+    return state.getDisk() == DiskCondition.FAILED
+        && epoch.getNumber() <= Epochs.getReconciledEpoch(state.getGeneration()) + 1
+        && Epochs.isInPair(state.getProcessId(), epoch)
+        && listParticipants().stream()
+            .filter(partner -> Epochs.containsMember(pair, partner.getMember()))
+            .filter(partner -> partner.getDisk() != DiskCondition.FAILED)
+            .anyMatch(partner ->
+                holdsCurrentHistory(partner)
+                    && partner.getGeneration() >= state.getGeneration()
+                    && partner.getLength() >= getRequiredLength(state, partner));
+  }
+
+  /** A restarted partner may have served records that its disk has lost since. */
+  private static long getRequiredLength(NodeState state, NodeState partner) {
+    return partner.getSurvivor() && Epochs.isInPair(partner.getProcessId(), state.getEpoch())
+        ? state.getCommitted()
+        : Math.max(state.getCommitted(), state.getLength());
   }
 
   private boolean holdsCurrentHistory(NodeState state) {

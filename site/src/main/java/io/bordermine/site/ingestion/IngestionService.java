@@ -2,6 +2,7 @@ package io.bordermine.site.ingestion;
 
 import io.bordermine.runtime.EventLoop;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.runtime.health.DiskMonitor;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.log.format.EncodedBatch;
 import io.bordermine.site.log.format.RecordHeader;
@@ -47,6 +48,7 @@ public final class IngestionService {
   private final ReplicatedLog log;
   private final AutomaticWindow window;
   private final ErasureRequests erasures;
+  private final NodeRuntime runtime;
   private final IngestionMetrics metrics;
   private final SequencedMap<PartitionExpiry, PartitionExpiry.Result> expiryResults =
       new LinkedHashMap<>();
@@ -57,9 +59,11 @@ public final class IngestionService {
   public IngestionService(NodeRuntime runtime, SiteSettings settings, MeterRegistry registry) {
     this.settings = settings;
     loop = runtime.loop();
-    log = new ReplicatedLog(runtime, settings);
+    var disk = new DiskMonitor(runtime, false);
+    this.runtime = disk.getRuntime();
+    log = new ReplicatedLog(disk, settings);
     erasures = new ErasureRequests(settings.getSite(), log);
-    window = new AutomaticWindow(runtime, settings, log);
+    window = new AutomaticWindow(this.runtime, settings, log);
     metrics = new IngestionMetrics(registry, settings.getSite(), log, window);
   }
 
@@ -79,6 +83,11 @@ public final class IngestionService {
       log.close(() -> closed.complete(null));
     });
     return closed;
+  }
+
+  /** Returns the runtime for all other work on the copy's disk, whose failures then count too. */
+  public NodeRuntime getRuntime() {
+    return runtime;
   }
 
   public String getSite() {

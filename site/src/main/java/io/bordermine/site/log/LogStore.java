@@ -428,14 +428,18 @@ public final class LogStore implements Closeable {
         Relocation.createSummary(insert, index.awaitsActivation(insert)), payload, null);
   }
 
+  /** A read error may have passed. */
+  public void rereadMissingPayloads() throws IOException {
+    for (long sequence : index.getMissingPayloads()) {
+      files.readPayload(sequence);
+    }
+  }
+
   /** Verifies one sealed segment, so that corruption is found while the other copy is intact. */
   public void scrubNextSegment(long uptimeMillis) throws IOException {
     synchronized (compactor) {
       if (index.isComplete()) {
-        for (long sequence : index.getMissingPayloads()) {
-          // A read error may have passed.
-          files.readPayload(sequence);
-        }
+        rereadMissingPayloads();
         compactor.scrubNextSegment(findLastReleasedSequence(uptimeMillis));
         index.unloadMappedBlocks();
       }

@@ -1,13 +1,15 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.runtime.health.DiskMonitor;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.epoch.Epochs;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.files.DiskQueue;
+import io.bordermine.site.log.format.LogRecord;
 import io.bordermine.site.log.index.LogIndex;
-import io.bordermine.site.replication.CopyState.Source;
 import java.io.IOException;
+import java.util.List;
 
 /** The parts of a site copy that outlive its role. */
 record Copy(
@@ -15,6 +17,7 @@ record Copy(
     SiteSettings settings,
     LogStore store,
     DiskQueue queue,
+    DiskMonitor disk,
     CopyState state,
     ClockReadings clocks,
     ReadinessLease lease,
@@ -40,28 +43,32 @@ record Copy(
   }
 
   RecordTransfer createTransfer() {
-    return new RecordTransfer(
-        store, settings.log(), records -> runWrite(() -> store.appendRecords(records)));
+    return new RecordTransfer(store, settings.log(), this::appendReceivedRecords);
+  }
+
+  private void appendReceivedRecords(List<LogRecord> records) throws IOException {
+    runWrite(() -> store.appendRecords(records));
+    if (state.areCommitsFenced()) {
+      throw new IOException("the node has left its epoch during the write");
+    }
   }
 
   /** Runs in the disk queue, before the committed record is confirmed to a client or a copy. */
   void storeCommitted() throws IOException {
-    // It needs no free space, so its success does not show that an append would succeed.
-    runAndReportFailure(store::storeCommitted);
+    runWrite(store::storeCommitted);
   }
 
-  /** Runs a write to the store in the disk queue, and records whether the disk failed it. */
+  /** The log needs each of its writes, so even a lack of space marks the disk. */
+  void reportFailedWrite(String error) {
+    disk.getHealth().recordFailure(error);
+  }
+
+  /** Runs a write to the store in the disk queue. */
   void runWrite(DiskQueue.Action write) throws IOException {
-    runAndReportFailure(write);
-    runtime.loop().execute(state::clearDiskProblem);
-  }
-
-  private void runAndReportFailure(DiskQueue.Action write) throws IOException {
     try {
       write.run();
     } catch (IOException e) {
-      String problem = "the last write to the log failed: " + e.getMessage();
-      runtime.loop().execute(() -> state.setProblem(Source.DISK, problem));
+      reportFailedWrite(String.valueOf(e.getMessage()));
       throw e;
     }
   }

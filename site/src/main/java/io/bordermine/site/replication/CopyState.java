@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,8 @@ final class CopyState {
   private final LogIndex index;
   private final Map<Source, String> problems = new EnumMap<>(Source.class);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicInteger fenceCount = new AtomicInteger();
+  private long maxSharedSequence = Long.MAX_VALUE;
   private boolean reconciled;
   private long epoch;
   private volatile CopyHealth stage = CopyHealth.STARTING;
@@ -76,23 +79,30 @@ final class CopyState {
     setProblem(Source.REPLICATION, problem);
   }
 
-  CopyHealth getStage() {
-    return stage;
+  boolean hasProblem(Source source) {
+    return problems.containsKey(source);
   }
 
-  /** Returns whether the site can start no epoch. */
-  boolean isWaiting() {
-    return waiting;
+  /** Returns the sequence above which no other node has received a record of this log. */
+  long getMaxSharedSequence() {
+    return maxSharedSequence;
   }
 
-  boolean hasDiskProblem() {
-    return problems.containsKey(Source.DISK);
+  void setMaxSharedSequence(long sequence) {
+    maxSharedSequence = sequence;
   }
 
-  void clearDiskProblem() {
-    if (hasDiskProblem()) {
-      setProblem(Source.DISK, "");
-    }
+  /** Until the matching {@link #releaseCommits}, a write in the disk queue commits no record. */
+  void fenceCommits() {
+    fenceCount.incrementAndGet();
+  }
+
+  void releaseCommits() {
+    fenceCount.decrementAndGet();
+  }
+
+  boolean areCommitsFenced() {
+    return fenceCount.get() > 0;
   }
 
   void addListener(Runnable listener) {
@@ -148,7 +158,7 @@ final class CopyState {
   }
 
   private CopyHealth computeHealth() {
-    if (hasDiskProblem() || problems.containsKey(Source.EPOCH_DISK)) {
+    if (hasProblem(Source.DISK) || hasProblem(Source.EPOCH_DISK)) {
       return CopyHealth.DISK_FAILED;
     }
     return waiting && stage != CopyHealth.STARTING ? CopyHealth.PEER_UNREACHABLE : stage;

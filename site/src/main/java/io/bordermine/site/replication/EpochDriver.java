@@ -11,6 +11,7 @@ import io.bordermine.protocol.wire.SiteMember;
 import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Connection;
+import io.bordermine.runtime.Disk;
 import io.bordermine.site.SiteSettings;
 import io.bordermine.site.epoch.EpochState;
 import io.bordermine.site.epoch.EpochState.ActiveRole;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects an {@link EpochState} to the disk, the other nodes and the log. Confined to the event
@@ -47,7 +49,7 @@ final class EpochDriver implements RoleRunner.Listener {
 
   private final Copy copy;
   private final SiteSettings settings;
-  private final TimedDisk disk;
+  private final Disk disk;
   private final EpochFiles files;
   private final HistoryFile history;
   private final Optional<CommitWitness> witness;
@@ -58,6 +60,13 @@ final class EpochDriver implements RoleRunner.Listener {
   private SiteDirective directive = SiteDirective.getDefaultInstance();
   private Cancellable timer = () -> {};
   private boolean closed;
+
+  /** Null once the survey has its answer. */
+  private @Nullable Object pendingLogRead;
+
+  /** The id of the last epoch that the process began to store. */
+  private long attemptedEpochId;
+
   private volatile boolean predatesLoggedRestores;
 
   /** The last epoch in which the copy has reconciled while it serves, and else the stored one. */
@@ -72,12 +81,12 @@ final class EpochDriver implements RoleRunner.Listener {
   private volatile boolean spareReady;
   private volatile boolean primaryLive;
 
-  EpochDriver(Copy copy, TimedDisk disk, WriteQueue writes, Optional<CommitWitness> witness) {
+  EpochDriver(Copy copy, WriteQueue writes, Optional<CommitWitness> witness) {
     this.copy = copy;
     this.witness = witness;
-    this.disk = disk;
+    disk = copy.runtime().disk();
     settings = copy.settings();
-    files = new EpochFiles(copy.runtime().disk());
+    files = new EpochFiles(disk);
     epochs = new EpochState(settings.getMember(), copy.runtime().random());
     history = new HistoryFile(disk);
     roleRunner = new RoleRunner(copy, history, writes, this, this::findRequiredRecord);
@@ -89,6 +98,10 @@ final class EpochDriver implements RoleRunner.Listener {
   void start(DiskQueue.Action recoverLog) {
     channel.start();
     runTick(0);
+    submitRecovery(recoverLog);
+  }
+
+  private void submitRecovery(DiskQueue.Action recoverLog) {
     runDiskTask(
         "recover the log",
         () -> {
@@ -104,7 +117,8 @@ final class EpochDriver implements RoleRunner.Listener {
           epochs.onRecovered(stored, copy.store().getGeneration(), predatesLoggedRestores);
           copy.state().setStage(CopyHealth.STARTING, "the site is starting an epoch");
           connectPeers();
-        });
+        },
+        () -> submitRecovery(recoverLog));
   }
 
   void close() {
@@ -303,7 +317,7 @@ final class EpochDriver implements RoleRunner.Listener {
     if (copy.state().getHealth() == CopyHealth.DISK_FAILED) {
       return DiskCondition.FAILED;
     }
-    return disk.isSlow() ? DiskCondition.SLOW : DiskCondition.HEALTHY;
+    return copy.disk().getHealth().isSlow() ? DiskCondition.SLOW : DiskCondition.HEALTHY;
   }
 
   private boolean isCaughtUp() {
@@ -315,7 +329,17 @@ final class EpochDriver implements RoleRunner.Listener {
       return;
     }
     applyOutputs();
-    epochs.onCondition(getDiskCondition(), isCaughtUp());
+    epochs.onCondition(
+        getDiskCondition(),
+        copy.disk().canOverwrite() && !copy.state().hasProblem(Source.EPOCH_DISK),
+        isCaughtUp());
+    applyOutputs();
+    if (pendingLogRead != null && epochs.getState().getCannotStore()) {
+      // The survey must not wait for a blocked write, which may still extend the log.
+      copy.state().fenceCommits();
+      copy.queue().submitAction(() -> {}, copy.state()::releaseCommits, _ -> {});
+      answerSurvey();
+    }
     applyOutputs();
     channel.sendIfChanged(epochs.getState());
     CopyStatus previous = status;
@@ -395,24 +419,64 @@ final class EpochDriver implements RoleRunner.Listener {
 
   private void startDiskTask(DiskTask task) {
     switch (task) {
-      case DiskTask.ReadLog _ ->
-          runDiskTask(
-              "read the log",
-              () -> copy.getIndex().getTail().sequence(),
-              length ->
-                  epochs.onLogRead(
-                      copy.store().getGeneration(),
-                      length,
-                      copy.getIndex().getCommitted().sequence()));
-      case DiskTask.StoreEpoch store ->
-          runDiskTask(
-              "store epoch " + store.epoch().getNumber(),
-              () -> storeEpoch(store),
-              epochs::onEpochStored);
+      case DiskTask.ReadLog _ -> readLog();
+      case DiskTask.StoreEpoch store -> {
+        attemptedEpochId = store.epoch().getId();
+        submitStore(store, true);
+      }
     }
   }
 
-  private SiteEpoch storeEpoch(DiskTask.StoreEpoch task) throws IOException {
+  private void readLog() {
+    Object read = new Object();
+    pendingLogRead = read;
+    copy.queue()
+        .submitAction(
+            () -> {},
+            () -> {
+              if (!closed && pendingLogRead == read) {
+                answerSurvey();
+                applyState();
+              }
+            },
+            _ -> {});
+  }
+
+  private void answerSurvey() {
+    pendingLogRead = null;
+    LogIndex index = copy.getIndex();
+    long committed = index.getCommitted().sequence();
+    // No node has served a record that a primary never sent, so a failed disk may keep that alone.
+    long maxLength =
+        getDiskCondition() == DiskCondition.FAILED
+            ? Math.max(committed, copy.state().getMaxSharedSequence())
+            : Long.MAX_VALUE;
+    epochs.onLogRead(
+        copy.store().getGeneration(), Math.min(index.getTail().sequence(), maxLength), committed);
+  }
+
+  /** An abandoned epoch is repeated alone, to learn when the disk stores one again. */
+  private void submitStore(DiskTask.StoreEpoch task, boolean isAwaited) {
+    SiteEpoch next = task.epoch();
+    runDiskTask(
+        "store epoch " + next.getNumber(),
+        () -> {
+          if (isAwaited) {
+            storeEpoch(task);
+          } else {
+            files.writeEpoch(next);
+          }
+          return next;
+        },
+        epochs::onEpochStored,
+        () -> {
+          if (attemptedEpochId == next.getId()) {
+            submitStore(task, epochs.isStoring(next));
+          }
+        });
+  }
+
+  private void storeEpoch(DiskTask.StoreEpoch task) throws IOException {
     if (witness.isPresent() && task.epoch().getNumber() == task.epoch().getHistoryEpoch()) {
       // If all disks were lost, the restored site's numbers may be below the witness's.
       witness.get().deleteRecord();
@@ -421,10 +485,10 @@ final class EpochDriver implements RoleRunner.Listener {
     if (task.generation() != 0) {
       copy.store().startGeneration(task.generation());
     }
-    return task.epoch();
   }
 
-  private <T> void runDiskTask(String description, DiskQueue.Task<T> task, Consumer<T> onSuccess) {
+  private <T> void runDiskTask(
+      String description, DiskQueue.Task<T> task, Consumer<T> onSuccess, Runnable retry) {
     if (closed) {
       return;
     }
@@ -440,9 +504,8 @@ final class EpochDriver implements RoleRunner.Listener {
             },
             error -> {
               copy.state().setProblem(Source.EPOCH_DISK, "cannot " + description + ": " + error);
-              copy.runtime()
-                  .loop()
-                  .schedule(RETRY_INTERVAL, () -> runDiskTask(description, task, onSuccess));
+              copy.runtime().loop().schedule(RETRY_INTERVAL, retry);
+              applyState();
             });
   }
 }

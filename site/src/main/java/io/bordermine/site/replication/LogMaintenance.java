@@ -1,6 +1,7 @@
 package io.bordermine.site.replication;
 
 import io.bordermine.runtime.Cancellable;
+import io.bordermine.runtime.health.DiskHealth;
 import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.files.DiskQueue;
 import io.bordermine.site.log.format.RecordId;
@@ -28,6 +29,7 @@ final class LogMaintenance implements Cancellable {
   private boolean cancelled;
   private long compactedSequence;
   private long lastScrubNanos;
+  private long knownFailureCount;
 
   LogMaintenance(Copy copy, WriteQueue writes) {
     this.writes = writes;
@@ -54,7 +56,11 @@ final class LogMaintenance implements Cancellable {
   }
 
   private void runDueTask() {
-    if (cancelled || !isLogCurrent()) {
+    DiskHealth disk = copy.disk().getHealth();
+    if (!cancelled && disk.getFailureCount() != knownFailureCount && disk.findProblem().isEmpty()) {
+      queue.submitAction(
+          copy.store()::rereadMissingPayloads, this::finishReread, _ -> finishReread());
+    } else if (cancelled || !isLogCurrent()) {
       scheduleCheck();
     } else if (copy.hasErasedItems()) {
       copy.queue().submitTask(copy.store()::startSweep, this::runSweep, this::reportFailure);
@@ -63,6 +69,13 @@ final class LogMaintenance implements Cancellable {
     } else {
       scrubOrCompact();
     }
+  }
+
+  /** The reread's own failures must not cause another. */
+  private void finishReread() {
+    knownFailureCount = copy.disk().getHealth().getFailureCount();
+    copy.state().publishState();
+    runDueTask();
   }
 
   private void runSweep(LogStore.Sweep sweep) {

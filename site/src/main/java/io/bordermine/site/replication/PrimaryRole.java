@@ -23,6 +23,7 @@ final class PrimaryRole implements RoleRunner.PairRole {
   static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration READ_RETRY_DURATION = Duration.ofSeconds(3);
   private static final int MIN_BYTES_PER_MILLISECOND = 1000;
   private static final long MIN_RETRY_MILLIS = 25;
   private static final long MAX_RETRY_MILLIS = 400;
@@ -38,6 +39,8 @@ final class PrimaryRole implements RoleRunner.PairRole {
   private @Nullable Session session;
   private Cancellable timer = () -> {};
   private long retryMillis = MIN_RETRY_MILLIS;
+  private long unreadableSequence;
+  private long unreadableSinceNanos;
 
   PrimaryRole(
       Copy copy,
@@ -84,6 +87,16 @@ final class PrimaryRole implements RoleRunner.PairRole {
     }
     copy.state().setStage(CopyHealth.CONNECTING, problem);
     writes.suspendWrites();
+  }
+
+  /** A read error shows a bad sector only if it repeats while the rest of the disk works. */
+  private boolean mayBeTransient(long sequence) {
+    if (sequence != unreadableSequence || !copy.disk().canOverwrite()) {
+      unreadableSequence = sequence;
+      unreadableSinceNanos = loop.nanoTime();
+    }
+    return copy.disk().getHealth().findProblem().isPresent()
+        && loop.nanoTime() - unreadableSinceNanos < READ_RETRY_DURATION.toNanos();
   }
 
   private void setTimer(Duration delay, Runnable task) {
@@ -229,6 +242,13 @@ final class PrimaryRole implements RoleRunner.PairRole {
         sendRequest(request);
       }
       announcedEpochId = request.getReconciledEpochId();
+      if (transfer.getRecordsCount() > 0 || announcedEpochId != 0) {
+        // An earlier session may have sent more than this one, until the logs are equal.
+        boolean isKnown = announcedEpochId != 0 && transfer.getBase().isEmpty();
+        copy.state()
+            .setMaxSharedSequence(
+                isKnown ? reply.getTailSequence() + transfer.getRecordsCount() : Long.MAX_VALUE);
+      }
       if (!reconciled && announcedEpochId != 0) {
         reconciled = true;
         retryMillis = MIN_RETRY_MILLIS;
@@ -257,6 +277,9 @@ final class PrimaryRole implements RoleRunner.PairRole {
     /** Drops the corrupt record as a recovery would. The replica may have served it already. */
     private void discardTail(RecordTransfer.UncommittedCorruptionException corruption) {
       failSession(String.valueOf(corruption.getMessage()));
+      if (mayBeTransient(corruption.sequence)) {
+        return;
+      }
       copy.queue()
           .submitAction(
               () -> copy.getIndex().truncateChain(corruption.sequence - 1), () -> {}, _ -> {});

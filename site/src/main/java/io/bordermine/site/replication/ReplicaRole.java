@@ -46,6 +46,8 @@ final class ReplicaRole implements RoleRunner.PairRole {
     this.listener = listener;
     peers = new PeerConnections(copy, PeerConnections.REPLICATION);
     transfers = copy.createTransfer();
+    // The primary may fetch any record.
+    copy.state().setMaxSharedSequence(Long.MAX_VALUE);
     acceptor = peers.acceptConnections(Session::new);
     closeSession();
     reportProgress();

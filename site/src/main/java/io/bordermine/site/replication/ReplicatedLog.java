@@ -8,6 +8,7 @@ import io.bordermine.counting.PackedNames;
 import io.bordermine.protocol.NodeAddresses;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.wire.ActivePlans;
+import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SiteAssignment;
@@ -16,6 +17,7 @@ import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.runtime.Release;
+import io.bordermine.runtime.health.DiskMonitor;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.CommittedLog.State;
 import io.bordermine.site.SiteSettings;
@@ -62,9 +64,9 @@ public final class ReplicatedLog implements CommittedLog {
   private boolean hasLeaderContact;
   private long firstLeadershipId;
 
-  public ReplicatedLog(NodeRuntime runtime, SiteSettings settings) {
-    var disk = new TimedDisk(runtime.disk(), runtime.loop());
-    LogStore store = new LogStore(disk, settings.getSite(), settings.log());
+  public ReplicatedLog(DiskMonitor disk, SiteSettings settings) {
+    NodeRuntime runtime = disk.getRuntime();
+    LogStore store = new LogStore(disk.getLogDisk(), settings.getSite(), settings.log());
     index = store.getIndex();
     feed = new FeedState(index);
     CopyState state = new CopyState(settings.getSite(), index);
@@ -75,6 +77,7 @@ public final class ReplicatedLog implements CommittedLog {
             settings,
             store,
             queue,
+            disk,
             state,
             new ClockReadings(runtime.loop()),
             new ReadinessLease(runtime.loop()),
@@ -85,9 +88,8 @@ public final class ReplicatedLog implements CommittedLog {
     maintenance = new LogMaintenance(copy, writes);
     witness =
         Optional.ofNullable(settings.sharedMemory()).map(memory -> new CommitWitness(copy, memory));
-    epochs = new EpochDriver(copy, disk, writes, witness);
+    epochs = new EpochDriver(copy, writes, witness);
     witness.ifPresent(present -> state.addListener(present::recordCommit));
-    state.addListener(new DiskProbe(copy)::startIfNeeded);
     state.addListener(epochs::checkCondition);
   }
 
@@ -96,6 +98,15 @@ public final class ReplicatedLog implements CommittedLog {
     surveyListener = new NodeSurvey(copy).answerRequests(this::createReport);
     epochs.start(this::recoverLog);
     maintenance.scheduleCheck();
+    copy.disk().start(this::publishDiskProblem);
+  }
+
+  private void publishDiskProblem() {
+    Optional<String> problem = copy.disk().getHealth().findProblem();
+    if (problem.isPresent() || copy.state().hasProblem(Source.DISK)) {
+      copy.state().setProblem(Source.DISK, problem.orElse(""));
+      epochs.checkCondition();
+    }
   }
 
   private void recoverLog() throws IOException {
@@ -136,6 +147,7 @@ public final class ReplicatedLog implements CommittedLog {
     epochs.close();
     surveyListener.cancel();
     maintenance.cancel();
+    copy.disk().cancel();
     copy.queue().submitAction(copy.store()::close, onClosed, _ -> onClosed.run());
   }
 
@@ -226,6 +238,10 @@ public final class ReplicatedLog implements CommittedLog {
   /** Returns whether this node votes as the spare, or is a further spare that has caught up. */
   public boolean isSpare() {
     return epochs.isSpareReady();
+  }
+
+  public boolean hasFailedDisk() {
+    return copy.state().getHealth() == CopyHealth.DISK_FAILED;
   }
 
   /** Returns whether this copy has a reconciled connection to the other, which writes need. */

@@ -7,7 +7,6 @@ import io.bordermine.site.log.index.LogIndex;
 import io.bordermine.site.partitions.RepeatCheck;
 import io.bordermine.site.partitions.WritePlanner;
 import io.bordermine.site.partitions.WriteResult;
-import io.bordermine.site.replication.CopyState.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -189,12 +188,11 @@ final class WriteQueue {
               callbacks.forEach(Runnable::run);
               appending = false;
               runForwarder();
-              copy.state().setProblem(Source.DISK, "");
               appendGroup();
             },
             error -> {
               appending = false;
-              copy.state().setProblem(Source.DISK, "the last write to the log failed: " + error);
+              copy.reportFailedWrite(error);
               failPendingWrites(ErrorCode.UNAVAILABLE);
             });
   }

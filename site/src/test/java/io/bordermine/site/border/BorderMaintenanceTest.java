@@ -3,7 +3,6 @@ package io.bordermine.site.border;
 import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.SitePosition;
 import io.bordermine.core.plan.Plan;
@@ -300,12 +299,12 @@ class BorderMaintenanceTest {
         coordinator.siteNode.getDisk().mount().listFiles());
   }
 
-  /** Expected to fail: a sync cannot yield, so a stalled disk takes one scan thread per copy. */
+  /** A sync cannot yield, so a stalled disk would take one scan thread per copy. */
   @Test
   void checkpointBlocksNoScanThread() {
     writeCheckpoint();
-    assertTrue(coordinator.scanPoolSyncCount > 0);
-    abort("known bug C743: a scan task syncs the checkpoint");
+    assertTrue(coordinator.siteNode.getDisk().getSyncCount() > 0);
+    assertEquals(0, coordinator.scanPoolSyncCount);
   }
 
   private Plan writeCheckpoint() {

@@ -4,6 +4,7 @@ import io.bordermine.protocol.wire.SiteRole;
 import io.bordermine.site.epoch.ModelMachine.Disk;
 import io.bordermine.site.epoch.wire.DiskCondition;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,8 +13,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /**
- * One seeded run of three to five machines. Crashes, pauses, partitions, delays, wrong clocks and
- * old bundles are unlimited, and one disk at a time is old, empty or destroyed.
+ * One seeded run of three to five machines. Crashes, pauses, partitions, delays, wrong clocks,
+ * blocked disks and old bundles are unlimited, and one disk at a time is old, empty or destroyed.
  */
 final class EpochScenario {
   private static final int FAULT_COUNT = 60;
@@ -23,6 +24,7 @@ final class EpochScenario {
   private final RandomGenerator random;
   private final ModelOperator operator;
   private final Map<Fault, Double> weights = new EnumMap<>(Fault.class);
+  private final List<Fault> faults;
   private double uplinkRate;
 
   private enum Fault {
@@ -43,7 +45,9 @@ final class EpochScenario {
     SLOW_DISK(0.5),
     WRONG_CLOCK(0.5),
     ROLL_BACK(2),
-    RESTORE(0.1);
+    RESTORE(0.1),
+    BLOCK_DISK(4),
+    UNBLOCK_DISK(3);
 
     final double weight;
 
@@ -67,7 +71,9 @@ final class EpochScenario {
     }
   }
 
+  /** Disks block in the runs with a negative {@code seed}. */
   EpochScenario(long seed) {
+    faults = List.copyOf(EnumSet.range(Fault.CRASH, seed < 0 ? Fault.UNBLOCK_DISK : Fault.RESTORE));
     site = new ModelSite(seed);
     random = site.random;
     int machineCount = site.chooseElement(List.of(3, 4, 4, 5));
@@ -76,7 +82,7 @@ final class EpochScenario {
       site.machines.add(new ModelMachine(index + 1, "node-" + (index == 4 ? 1 : index)));
     }
     operator = new ModelOperator(site);
-    for (Fault fault : Fault.values()) {
+    for (Fault fault : faults) {
       weights.put(fault, fault.weight * site.chooseElement(List.of(0.1, 1.0, 3.0)));
     }
   }
@@ -128,7 +134,7 @@ final class EpochScenario {
 
   private Fault drawFault() {
     while (true) {
-      Fault fault = site.chooseElement(List.of(Fault.values()));
+      Fault fault = site.chooseElement(faults);
       if (random.nextDouble(15) < weights.getOrDefault(fault, 0.0)) {
         return fault;
       }
@@ -175,6 +181,8 @@ final class EpochScenario {
       case PAUSE -> process.setPaused(true);
       case HANDOVER -> operator.requestHandover(process);
       case SLOW_DISK -> process.diskCondition = DiskCondition.forNumber(random.nextInt(3));
+      case BLOCK_DISK -> process.setDiskBlocked(true);
+      case UNBLOCK_DISK -> process.setDiskBlocked(false);
       default -> process.tickMillis = random.nextInt(100, 2000);
     }
   }
@@ -282,6 +290,7 @@ final class EpochScenario {
         startProcess(machine);
       } else {
         machine.process.tickMillis = 500;
+        machine.process.setDiskBlocked(false);
         machine.process.diskCondition = DiskCondition.HEALTHY;
       }
     }

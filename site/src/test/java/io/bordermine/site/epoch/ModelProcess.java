@@ -35,12 +35,20 @@ final class ModelProcess {
   /** A primary's connection, or the last one that a replica has accepted. */
   @Nullable ModelSession session;
 
+  /** Whether a survey has an answer that precedes the blocked writes. */
+  boolean commitsFenced;
+
   private final ModelSite site;
   private final Set<String> knownNodeIds;
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private NodeState sent;
   private boolean paused;
   private boolean caughtUp;
+  private final List<Runnable> blockedDiskTasks = new ArrayList<>();
+  private boolean shouldBlockDisk;
+  private boolean diskBlocked;
+  private boolean diskTasksResumed;
+  private long lastStoreId;
 
   /** {@code bundle} has the node ids whose addresses the process starts with. */
   ModelProcess(ModelSite site, ModelMachine machine, Set<String> bundle) {
@@ -122,12 +130,20 @@ final class ModelProcess {
         schedule(0, this::continueSession);
       }
     }
-    if (sent.getDisk() != diskCondition || sent.getCaughtUp() != caughtUp) {
-      epochs.onCondition(diskCondition, caughtUp);
+    DiskCondition condition = diskBlocked ? DiskCondition.FAILED : diskCondition;
+    if (sent.getDisk() != condition
+        || sent.getCannotStore() != diskBlocked
+        || sent.getCaughtUp() != caughtUp) {
+      epochs.onCondition(condition, !diskBlocked, caughtUp);
       schedule(0, () -> {});
     }
     epochs.takeDiskTask().ifPresent(this::startDiskTask);
     checkSurveyedCopy();
+    if (diskBlocked && epochs.getState().getPhase() == Phase.READING_LOG) {
+      commitsFenced = true;
+      answerSurvey();
+      schedule(0, () -> {});
+    }
     if (epochs.isServing()) {
       site.exposeLog(machine.disk.getCommittedLog());
     }
@@ -152,20 +168,59 @@ final class ModelProcess {
   }
 
   private void startDiskTask(DiskTask task) {
+    long changeId = epochs.getState().getChangeId();
+    lastStoreId = task instanceof DiskTask.StoreEpoch ? changeId : lastStoreId;
     schedule(
         site.drawDelay(),
-        () -> {
-          if (task instanceof DiskTask.StoreEpoch store) {
-            machine.writeEpoch(store.epoch());
-            if (store.generation() != 0) {
-              machine.writeGeneration(store.generation());
-            }
-            schedule(site.drawDelay(), () -> epochs.onEpochStored(store.epoch()));
-          } else {
-            ModelMachine.Disk disk = machine.disk;
-            epochs.onLogRead(disk.generation(), disk.log().size(), disk.committed());
-          }
-        });
+        () ->
+            runOnDisk(() -> {
+              if (task instanceof DiskTask.StoreEpoch store) {
+                storeEpoch(store);
+              } else if (epochs.getState().getPhase() == Phase.READING_LOG
+                  && epochs.getState().getChangeId() == changeId) {
+                answerSurvey();
+              }
+            }));
+  }
+
+  /** The real disk queue keeps its order, so no store follows a later one. */
+  private void storeEpoch(DiskTask.StoreEpoch store) {
+    if (store.epoch().getId() == lastStoreId || diskTasksResumed) {
+      machine.writeEpoch(store.epoch());
+      if (store.generation() != 0) {
+        machine.writeGeneration(store.generation());
+      }
+      schedule(site.drawDelay(), () -> epochs.onEpochStored(store.epoch()));
+    }
+  }
+
+  private void answerSurvey() {
+    ModelMachine.Disk disk = machine.disk;
+    epochs.onLogRead(disk.generation(), disk.log().size(), disk.committed());
+  }
+
+  void runOnDisk(Runnable task) {
+    if (diskBlocked) {
+      blockedDiskTasks.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  void setDiskBlocked(boolean blocked) {
+    shouldBlockDisk = blocked;
+    schedule(0, this::applyDiskFault);
+  }
+
+  private void applyDiskFault() {
+    diskBlocked = shouldBlockDisk;
+    if (!diskBlocked) {
+      diskTasksResumed = true;
+      blockedDiskTasks.forEach(Runnable::run);
+      blockedDiskTasks.clear();
+      diskTasksResumed = false;
+      commitsFenced = false;
+    }
   }
 
   private void sendState() {
@@ -220,7 +275,7 @@ final class ModelProcess {
   }
 
   private void storeFollowedLog(ActiveRole followed, List<Integer> log) {
-    if (!activeRole.equals(followed)) {
+    if (!activeRole.equals(followed) || diskBlocked) {
       return;
     }
     if (log.size() > machine.disk.committed()) {

@@ -42,9 +42,15 @@ final class ModelSession {
     } else if (reconciledEpochId != epoch.getId()) {
       storeGeneration(epoch);
     } else {
-      List<Integer> log =
-          Stream.concat(primary.machine.disk.log().stream(), Stream.of(site.createId())).toList();
-      primary.machine.writeLog(log, 0);
+      primary.runOnDisk(this::appendRecord);
+    }
+  }
+
+  private void appendRecord() {
+    List<Integer> log =
+        Stream.concat(primary.machine.disk.log().stream(), Stream.of(site.createId())).toList();
+    primary.machine.writeLog(log, 0);
+    if (primary.session == this) {
       copyLog(
           log,
           () -> {
@@ -58,8 +64,10 @@ final class ModelSession {
     if (replica.activeRole.role() == SiteRole.REPLICA
         && replica.activeRole.epoch().getId() == epoch.getId()) {
       replica.session = this;
-      Disk disk = replica.machine.disk;
-      sendReply(() -> mergeLogs(disk));
+      replica.runOnDisk(() -> {
+        Disk disk = replica.machine.disk;
+        sendReply(() -> mergeLogs(disk));
+      });
     }
   }
 
@@ -75,14 +83,14 @@ final class ModelSession {
       if (!isPrefix(own.getCommittedLog(), other.log())) {
         throw new ModelSite.Violation("two committed histories: " + own.log() + ", " + other.log());
       }
-      primary.machine.writeLog(other.log(), other.log().size());
+      primary.machine.writeLog(other.log(), primary.commitsFenced ? 0 : other.log().size());
     }
     copyLog(primary.machine.disk.log(), () -> storeGeneration(primary.activeRole.epoch()));
   }
 
   private void copyLog(List<Integer> log, Runnable onCommitted) {
     sendRequest(() -> {
-      replica.machine.writeLog(log, log.size());
+      replica.machine.writeLog(log, replica.commitsFenced ? 0 : log.size());
       sendReply(() -> {
         primary.machine.writeLog(log, log.size());
         onCommitted.run();
@@ -98,11 +106,16 @@ final class ModelSession {
       replica.machine.writeGeneration(generation);
       sendReply(() -> {
         primary.machine.writeGeneration(generation);
+        if (primary.session != this) {
+          return;
+        }
         reconciledEpochId = epoch.getId();
         recordRecovery(epoch);
         primary.epochs.onReconciled(epoch.getId(), generation);
         sendRequest(() -> {
-          replica.epochs.onReconciled(epoch.getId(), generation);
+          if (replica.session == this) {
+            replica.epochs.onReconciled(epoch.getId(), generation);
+          }
           sendReply(() -> waitedTicks = -1);
         });
       });
@@ -128,13 +141,17 @@ final class ModelSession {
     sendStep(replica, primary, step);
   }
 
+  /** A step that has blocked still writes after its session has ended, but sends nothing. */
   private void sendStep(ModelProcess source, ModelProcess target, Runnable step) {
+    if (source.session != this) {
+      return;
+    }
     site.send(
         source,
         target,
         () -> {
           if (target.session == this) {
-            step.run();
+            target.runOnDisk(step);
           }
         });
   }

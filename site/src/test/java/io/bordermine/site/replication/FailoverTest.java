@@ -5,18 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.protocol.wire.SiteRole;
+import io.bordermine.simulation.DiskFault;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import io.bordermine.site.partitions.WriteResult;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -198,19 +196,41 @@ class FailoverTest {
   }
 
   @Test
-  void spareThatCannotStoreAnEpochIsNamedWithItsCommand() {
-    failEveryOperation(third);
+  void spareThatCannotStoreTheEpochOfAFailoverIsPassedOver() {
+    third.disk.setFault(DiskFault.FAILED_WRITES);
     second.restartWith(_ -> {});
-    site.runSeconds(5);
-    assertTrue(
-        first.getProblem().matches("node spare .* cannot store .* replace-node site-000 spare`.*"),
-        first.getProblem());
-    third.machine.crash();
-    site.endMembership(third.getMember(), null);
     writeWithin(Duration.ofSeconds(2));
   }
 
-  /** Expected to fail: the pair keeps a spare whose syncs block, and then fails over to it. */
+  @Test
+  void recordThatAFailedPrimaryHasNeverSentDelaysNoEpoch() {
+    site.runSeconds(1);
+    second.machine.pause();
+    first.disk.setFault(DiskFault.FAILED_READS);
+    var _ = first.insertBatch("unsent");
+    site.waitUntil(() -> first.getLog().getIndex().getTail().sequence() == 2);
+    second.restartWith(_ -> {});
+    writeWithin(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void requiredCopyThatCannotStoreAnEpochIsNamedWithItsCommand() {
+    site.removeSpare();
+    second.disk.setFault(DiskFault.FAILED_WRITES);
+    first.restartWith(_ -> {});
+    site.runSeconds(5);
+    assertTrue(
+        first
+            .getProblem()
+            .matches("node replica .* cannot store .* replace-node site-000 replica`.*"),
+        first.getProblem());
+    second.machine.crash();
+    site.configureSpare();
+    third.start();
+    site.endMembership(second.getMember(), third);
+    writeWithin(Duration.ofSeconds(2));
+  }
+
   @Test
   void copyRestartsBesideAStalledSpare() {
     third.machine.setSyncDuration(Duration.ofHours(1));
@@ -219,45 +239,31 @@ class FailoverTest {
       site.runSeconds(1);
     }
     second.restartWith(_ -> {});
-    assertFalse(tryWrite(Duration.ofSeconds(45)));
-    abort("known bug C740: two copies with intact disks accept no write");
+    writeWithin(Duration.ofSeconds(2));
   }
 
-  /** Expected to fail: no node probes an idle disk, and an epoch change has no timeout. */
   @ParameterizedTest
   @CsvSource({"0,2", "1,2", "2,1"})
   void nodeRestartsBesideAnIdleFailedDisk(int failedIndex, int restartedIndex) {
     site.runSeconds(5);
-    nodes.get(failedIndex).disk.failWrites();
+    nodes.get(failedIndex).disk.setFault(DiskFault.FAILED_WRITES);
     site.runSeconds(30);
     nodes.get(restartedIndex).restartWith(_ -> {});
     site.runSeconds(2);
-    assertFalse(tryWrite(Duration.ofSeconds(45)));
-    abort("known bug C741: two nodes with intact disks accept no write");
+    writeWithin(Duration.ofSeconds(1));
   }
 
-  /** Expected to fail, for the same reason. */
   @Test
   void handoverBesideAnIdleFailedSpareKeepsTheSiteWritable() {
     site.runSeconds(5);
-    third.disk.failWrites();
+    third.disk.setFault(DiskFault.FAILED_WRITES);
     site.runSeconds(30);
     site.sendDirective(
         site.getDirective().toBuilder()
             .setKnownEpoch(second.getLog().getEpoch())
             .setHandoverMemberId(second.getMember().getId()));
     site.runSeconds(2);
-    assertFalse(tryWrite(Duration.ofSeconds(45)));
-    abort("known bug C741: two copies with intact disks accept no write");
-  }
-
-  private static void failEveryOperation(Node node) {
-    node.disk.scheduleFault(
-        0,
-        () -> {
-          failEveryOperation(node);
-          throw new UncheckedIOException(new IOException("Input/output error"));
-        });
+    writeWithin(Duration.ofSeconds(1));
   }
 
   /** Refutes "a peer that never stopped can confirm the epoch". */

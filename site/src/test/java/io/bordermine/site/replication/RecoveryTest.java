@@ -33,6 +33,7 @@ class RecoveryTest {
   private static final String FIRST_SEGMENT = "000000000001.log";
   private static final int FIRST_HEADER_OFFSET = 60;
   private static final int FIRST_PAYLOAD_OFFSET = 150;
+  private static final int PROBE_BYTES = 4096;
   private static final int EPOCH_BYTES = 2 * 4096;
   private static final int GENERATION_BYTES = 2 * 34;
   private static final int COMMIT_FILE_BYTES = 24;
@@ -120,7 +121,7 @@ class RecoveryTest {
       site.waitUntilWritable();
       assertTrue(site.insertBatch("cached-" + round).duplicate());
       assertEquals(
-          writtenBytes + EPOCH_BYTES + GENERATION_BYTES + COMMIT_FILE_BYTES,
+          writtenBytes + EPOCH_BYTES + GENERATION_BYTES + COMMIT_FILE_BYTES + PROBE_BYTES,
           replica.disk.getWrittenBytes());
 
       replica.restartWith(SimulatedDisk::losePower);

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.wire.SiteRole;
+import io.bordermine.simulation.DiskFault;
 import io.bordermine.simulation.SimulatedDisk;
 import io.bordermine.simulation.SimulatedNetwork;
 import io.bordermine.site.CommittedLog;
@@ -49,6 +50,9 @@ final class SiteFaultScenario {
   /** Some runs have only disk faults, so that many repairs accumulate in one log. */
   private final boolean onlyDiskFaults;
 
+  /** Whether reads and writes also block and fail. */
+  private final boolean hasCallFaults;
+
   private long acknowledgedSequence;
   private long maxServedEpoch;
 
@@ -63,7 +67,8 @@ final class SiteFaultScenario {
   private record Call(
       Node node, CommittedLog log, Operation operation, CompletableFuture<WriteResult> future) {}
 
-  SiteFaultScenario(long seed) {
+  SiteFaultScenario(long seed, boolean hasCallFaults) {
+    this.hasCallFaults = hasCallFaults;
     boolean hasSpare = seed % 3 == 0;
     onlyDiskFaults = seed % 4 == 3;
     site = new SimulatedSite(seed, 0);
@@ -125,6 +130,11 @@ final class SiteFaultScenario {
   }
 
   private void injectFault(Node node) {
+    if (hasCallFaults && random.nextInt(4) == 0) {
+      DiskFault fault = chooseElement(List.of(DiskFault.values()));
+      node.disk.scheduleFault(random.nextInt(8), () -> node.disk.setFault(fault));
+      return;
+    }
     switch (random.nextInt(onlyDiskFaults ? 9 : 0, 16)) {
       case 0 -> node.machine.crash();
       case 1 -> node.machine.losePower();
@@ -227,6 +237,7 @@ final class SiteFaultScenario {
 
   private void healNode(Node node) {
     node.disk.setFull(false);
+    node.disk.setFault(DiskFault.NONE);
     node.machine.resume();
     if (!node.machine.isRunning()) {
       node.start();

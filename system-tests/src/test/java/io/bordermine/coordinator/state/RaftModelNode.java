@@ -26,6 +26,7 @@ import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.runtime.health.DiskMonitor;
 import io.bordermine.simulation.SimulatedNode;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
@@ -55,6 +56,7 @@ final class RaftModelNode implements StateLog {
   private final NodeRuntime runtime;
   private final RecoveryGate gate;
   private final LeadershipPolicy policy;
+  private final DiskMonitor disk;
   private final CommitReportExchange commitReports = new CommitReportExchange();
   private final DiskWitness witness;
   private final List<RaftModelChannel> channels;
@@ -104,9 +106,10 @@ final class RaftModelNode implements StateLog {
             readPosition());
     channels =
         peerIds.stream().map(peerId -> new RaftModelChannel(group, this, runtime, peerId)).toList();
+    disk = new DiskMonitor(runtime, false);
     store =
         new CoordinatorStore(
-            runtime, id, List.of(), this, initialSites, new AttachmentPeerModel(group, id));
+            disk, id, List.of(), this, initialSites, new AttachmentPeerModel(group, id));
   }
 
   @Override
@@ -152,7 +155,7 @@ final class RaftModelNode implements StateLog {
   private void handleStatus(RaftModelChannel channel, PeerStatus status) {
     long nowNanos = runtime.loop().nanoTime();
     gate.recordStatus(channel.peerId, status, readPosition());
-    policy.setSyncDuration(group.syncDurationsByHost.getOrDefault(id, Duration.ZERO));
+    policy.setSyncDuration(group.syncDurationsByHost.getOrDefault(id, disk.getSyncDuration()));
     policy.recordStatus(channel.peerId, status, nowNanos);
     commitReports.recordStatus(channel.peerId, status);
     if (leadingTerm > 0 && appends.isEmpty() && status.getLeader().equals(id)) {

@@ -491,8 +491,7 @@ final class SimulatedCluster {
         return false;
       }
       CommittedLog.State state = getIngestion().getLog().getState();
-      return state.committed() != null
-          && state.problem().matches("(the last write to the log failed: [^;]*)?");
+      return state.committed() != null && state.problem().matches("(the disk fails: [^;]*)?");
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.runtime.health.DiskMonitor;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.runtime.system.FileDisk;
 import io.bordermine.server.Requests;
@@ -20,6 +21,7 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -54,6 +56,7 @@ public final class AuditLog {
   private final AuditQuota quota = new AuditQuota(System::nanoTime);
   private final Path file;
   private final long maxFileBytes;
+  private volatile Optional<AuditFileProbe> probe = Optional.empty();
 
   private record Line(
       String time,
@@ -70,6 +73,11 @@ public final class AuditLog {
   public AuditLog(Path file, long maxFileBytes) {
     this.file = file;
     this.maxFileBytes = maxFileBytes;
+  }
+
+  /** Makes a failed or blocked line count as a fault of the disk, until the file works again. */
+  public void reportFailures(DiskMonitor disk) {
+    probe = Optional.of(new AuditFileProbe(disk, file, this));
   }
 
   /** A line that another thread writes. Closing it waits until it is durable, or throws. */
@@ -190,10 +198,12 @@ public final class AuditLog {
 
   /** Syncs outside the lock, so that concurrent requests share a flush of the disk. */
   private void appendLine(String line) {
-    try (RandomAccessFile output = writeLine(line)) {
+    try (var _ = probe.map(AuditFileProbe::startAppend).orElse(null);
+        RandomAccessFile output = writeLine(line)) {
       output.getChannel().force(false);
     } catch (IOException e) {
       LOGGER.warn("cannot append to {}: {}", file, e.toString());
+      probe.ifPresent(present -> present.recordFailure(e));
       throw new BordermineException(
           ErrorCode.UNAVAILABLE, "the coordinator cannot write its audit log; see its log");
     }

@@ -64,7 +64,8 @@ public final class AttachmentStore {
         .thenCompose(_ ->
             Tasks.waitUntil(
                 runtime.loop(),
-                () -> peers.isOnMajority(key) || term.hasEnded(),
+                // A file that a peer could not read has left the index.
+                () -> peers.isOnMajority(key) || term.hasEnded() || !files.containsKey(key),
                 COPY_TIMEOUT_PER_CHUNK.multipliedBy(chunkCount.get()).plus(MIN_COPY_TIMEOUT)))
         .thenRun(() -> {
           if (!peers.isOnMajority(key)) {

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.state.raft;
 import io.bordermine.coordinator.state.log.LogPositions;
 import io.bordermine.coordinator.state.wire.PeerStatus;
 import io.bordermine.coordinator.state.wire.RaftPosition;
+import io.bordermine.runtime.health.DiskMonitor;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -118,7 +119,11 @@ public final class LeadershipPolicy {
     PeerState peer = peers.computeIfAbsent(peerId, _ -> new PeerState());
     peer.replyNanos = nowNanos;
     peer.silentPollCount = 0;
-    boolean eligible = continuous && status.getCaughtUp() && status.getLeader().equals(id);
+    boolean eligible =
+        continuous
+            && status.getCaughtUp()
+            && status.getLeader().equals(id)
+            && status.getSyncMillis() < DiskMonitor.FAILED_SYNC_DURATION.toMillis();
     int advantage = eligible ? status.getReachableSiteCount() - reachableSiteCount : 0;
     // A tenth of the sites outweighs a slow disk, which outweighs fewer sites.
     if (advantage <= 0 || isMuchSlower(status.getSyncMillis(), syncMillis)) {

@@ -414,7 +414,7 @@ public final class RaftNode implements Closeable {
   private void transferLeadership(String peerId) throws IOException {
     LoggerFactory.getLogger(RaftNode.class)
         .warn(
-            "Transferring leadership to {}, which reaches more sites or has a faster disk", peerId);
+            "Transferring leadership to {}, which reaches more sites or has a better disk", peerId);
     var _ =
         server.transferLeadershipAsync(
             new TransferLeadershipRequest(

@@ -19,6 +19,7 @@ import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
+import io.bordermine.runtime.health.DiskMonitor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -36,7 +37,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,7 +58,7 @@ public final class RaftStateLog implements StateLog {
   private final NodeRuntime runtime;
   private final RaftSettings settings;
   private final @Nullable Disk memory;
-  private final DiskProbe diskProbe;
+  private final DiskMonitor disk;
   private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(4, THREADS);
   private final CommitReportExchange commitReports = new CommitReportExchange();
   private final List<Cancellable> resources = new ArrayList<>();
@@ -68,7 +68,6 @@ public final class RaftStateLog implements StateLog {
   private volatile boolean logDamaged;
   private boolean logAbandoned;
   private volatile boolean diskFull;
-  private final AtomicInteger checksWithoutProbe = new AtomicInteger();
 
   /** The peers that answered their last poll while {@link #logDamaged}. */
   private final Map<String, PeerStatus> peerStatuses = new ConcurrentHashMap<>();
@@ -77,12 +76,12 @@ public final class RaftStateLog implements StateLog {
   private volatile @Nullable RoleListener listener;
   private Optional<RaftNode.Leadership> reportedLeadership = Optional.empty();
 
-  public RaftStateLog(NodeRuntime runtime, RaftSettings settings, @Nullable Disk memory)
+  public RaftStateLog(DiskMonitor disk, RaftSettings settings, @Nullable Disk memory)
       throws IOException {
-    this.runtime = runtime;
+    this.disk = disk;
+    runtime = disk.getRuntime();
     this.settings = settings;
     this.memory = memory;
-    diskProbe = new DiskProbe(runtime.disk());
     ensureNodeRunning();
   }
 
@@ -103,29 +102,15 @@ public final class RaftStateLog implements StateLog {
     }
     Tasks.repeatTask(
         scheduler, "run the Raft server", MAINTENANCE_INTERVAL, this::ensureNodeRunning);
-    Tasks.repeatTask(scheduler, "write to the disk", MAINTENANCE_INTERVAL, this::probeDisk);
-  }
-
-  /**
-   * Runs on a thread of its own, because each call may block. The Raft log shows no fault while
-   * requests fail earlier, at the audit log.
-   */
-  private void probeDisk() throws IOException {
-    diskFull = isDiskFull();
-    if (node.isPresent()) {
-      diskProbe.probeDisk();
-    }
-    checksWithoutProbe.set(0);
-  }
-
-  private Path getProbeFile() {
-    return settings.directory().resolveSibling(DiskProbe.FILE_NAME);
+    // It has a thread of its own, because it may block.
+    Tasks.repeatTask(
+        scheduler, "read the free space", MAINTENANCE_INTERVAL, () -> diskFull = isDiskFull());
   }
 
   private void pollPeer(String peerId, PeerChannel channel) throws IOException {
     if (!logDamaged) {
       peerStatuses.remove(peerId);
-      getNode().pollPeer(peerId, channel, diskProbe.getSyncDuration());
+      getNode().pollPeer(peerId, channel, disk.getSyncDuration());
       return;
     }
     var request = PeerStatusRequest.newBuilder().setSender(settings.id()).setRecovering(true);
@@ -148,7 +133,7 @@ public final class RaftStateLog implements StateLog {
       stopNode(ABANDONED_LOG_DESCRIPTION);
     }
     boolean unwritable =
-        checksWithoutProbe.incrementAndGet() > RaftNode.MAX_CHECKS_WITHOUT_SYNC || diskFull;
+        disk.getSecondsWithoutProbe() > RaftNode.MAX_CHECKS_WITHOUT_SYNC || diskFull;
     if (node.filter(current -> current.checkLeaderDisk(unwritable)).isPresent()) {
       LOGGER.warn("Leaving the group, because the disk of {} is full or stalled", settings.id());
       stopNode("the disk of " + settings.directory() + " is full or stalled");
@@ -228,7 +213,7 @@ public final class RaftStateLog implements StateLog {
       return false;
     }
     try {
-      Files.delete(Files.write(getProbeFile(), new byte[WRITE_PROBE_BYTES]));
+      disk.requireSpace(WRITE_PROBE_BYTES);
       return true;
     } catch (IOException e) {
       failure = "the disk of " + directory + " is not writable: " + e.getMessage();

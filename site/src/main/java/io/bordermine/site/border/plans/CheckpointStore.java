@@ -16,6 +16,7 @@ import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,23 +36,30 @@ record CheckpointStore(CopyContext copy) {
 
   private static final int COMPRESSION_LEVEL = 1;
 
-  /** Replaces the checkpoint of the tier of {@code counts}. */
-  void saveCounts(LocalCounts counts) {
+  /** Encodes {@code counts} without a call on the disk, and returns the write of their file. */
+  Runnable prepareWrite(LocalCounts counts) {
     long erasureSequence = copy.window().findLastErasure();
     if (counts.getPosition().sequence() < erasureSequence) {
-      return;
+      return () -> {};
+    }
+    var bytes = new ByteArrayOutputStream();
+    try (var output =
+        new DataOutputStream(
+            new BufferedOutputStream(new ZstdOutputStream(bytes, COMPRESSION_LEVEL)))) {
+      output.writeInt(FORMAT_VERSION);
+      counts.getPlan().createOutline().writeTo(output);
+      counts.writeTo(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     StateFile file = openFile(counts.getPlan(), erasureSequence);
+    byte[] content = bytes.toByteArray();
+    return () -> writeFile(file, content, erasureSequence);
+  }
+
+  private void writeFile(StateFile file, byte[] content, long erasureSequence) {
     try {
-      var bytes = new ByteArrayOutputStream();
-      try (var output =
-          new DataOutputStream(
-              new BufferedOutputStream(new ZstdOutputStream(bytes, COMPRESSION_LEVEL)))) {
-        output.writeInt(FORMAT_VERSION);
-        counts.getPlan().createOutline().writeTo(output);
-        counts.writeTo(output);
-      }
-      file.writeContent(bytes.toByteArray());
+      file.writeContent(content);
       if (copy.window().findLastErasure() != erasureSequence) {
         file.disk().delete(file.name());
       }

@@ -185,18 +185,24 @@ public final class PlanMaintenance {
     private CompletableFuture<?> writeCheckpoint(Job job) {
       Optional<Set<Long>> tierIds = registry.listTierIds();
       tierIds.ifPresent(checkpoints::retainTiers);
+      CheckpointStore store = new CheckpointStore(copy);
       checkpointWrite =
           slot.forkCounts(job)
               .thenCompose(fork ->
                   job.submitScan(
                       fork.getPlan().size(),
                       _ -> {
-                        CheckpointStore store = new CheckpointStore(copy);
-                        tierIds.ifPresent(store::retainTiers);
-                        store.saveCounts(fork);
+                        Runnable write = store.prepareWrite(fork);
                         fork.release();
-                        return true;
-                      }));
+                        return write;
+                      }))
+              // A call on the disk cannot yield, so it would take a scan thread while it blocks.
+              .thenAcceptAsync(
+                  write -> {
+                    tierIds.ifPresent(store::retainTiers);
+                    write.run();
+                  },
+                  copy.runtime().isolatedExecutor());
       return checkpointWrite;
     }
 

@@ -1,0 +1,167 @@
+package io.bordermine.runtime.health;
+
+import io.bordermine.runtime.EventLoop;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The condition of a disk, by the calls on it. A failure lasts until a later probe succeeds. A busy
+ * disk does not count as blocked while it completes other calls of the same kind. Thread-safe.
+ */
+public final class DiskHealth {
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration SLOW_CALL_DURATION = Duration.ofSeconds(1);
+  private static final int MIN_SLOW_SYNC_COUNT = 3;
+  private static final Duration STALL_DURATION = Duration.ofSeconds(5);
+  private static final String BLOCKED_PROBLEM = "its calls block";
+
+  private final EventLoop clock;
+  private final Map<CallKind, Calls> callsByKind = new EnumMap<>(CallKind.class);
+  private volatile Runnable failureListener = () -> {};
+  private @Nullable String failure;
+  private boolean isProbeRequested;
+  private long failureCount;
+  private int consecutiveSlowCount;
+
+  /** A fast call proves nothing about another kind, because it may reach only the cache. */
+  public enum CallKind {
+    READ,
+    WRITE,
+    SYNC,
+    /** A sync that clients wait for. Only these make the disk slow. */
+    LOG_SYNC,
+    /** Also a sync of the directory, which returns at once if that is unchanged. */
+    METADATA
+  }
+
+  private static final class Calls {
+    final SequencedSet<RunningCall> running = new LinkedHashSet<>();
+    long progressNanos;
+  }
+
+  /** Closing it records that the call has returned. */
+  public final class RunningCall implements AutoCloseable {
+    private final CallKind kind;
+    private final Calls calls;
+    private final long startNanos = clock.nanoTime();
+
+    private RunningCall(CallKind kind) {
+      this.kind = kind;
+      calls =
+          callsByKind.computeIfAbsent(
+              kind == CallKind.LOG_SYNC ? CallKind.SYNC : kind, _ -> new Calls());
+    }
+
+    @Override
+    public void close() {
+      if (endCall(this) > CALL_TIMEOUT.toNanos()) {
+        recordFailure(BLOCKED_PROBLEM);
+      }
+    }
+  }
+
+  DiskHealth(EventLoop clock) {
+    this.clock = clock;
+  }
+
+  void setFailureListener(Runnable listener) {
+    failureListener = listener;
+  }
+
+  public synchronized RunningCall startCall(CallKind kind) {
+    var call = new RunningCall(kind);
+    if (call.calls.running.isEmpty()) {
+      call.calls.progressNanos = call.startNanos;
+    }
+    call.calls.running.add(call);
+    return call;
+  }
+
+  /** Returns the duration of {@code call} in nanoseconds. */
+  private synchronized long endCall(RunningCall call) {
+    long nowNanos = clock.nanoTime();
+    long durationNanos = nowNanos - call.startNanos;
+    if (durationNanos < SLOW_CALL_DURATION.toNanos()) {
+      boolean isSync = call.kind == CallKind.SYNC || call.kind == CallKind.LOG_SYNC;
+      consecutiveSlowCount = isSync ? 0 : consecutiveSlowCount;
+    } else if (call.kind == CallKind.LOG_SYNC) {
+      boolean hasStalled = nowNanos - call.calls.progressNanos > STALL_DURATION.toNanos();
+      consecutiveSlowCount =
+          hasStalled
+              ? MIN_SLOW_SYNC_COUNT
+              : Math.min(MIN_SLOW_SYNC_COUNT, consecutiveSlowCount + 1);
+    }
+    call.calls.running.remove(call);
+    call.calls.progressNanos = nowNanos;
+    return durationNanos;
+  }
+
+  public void recordFailure(String reason) {
+    boolean isNew;
+    synchronized (this) {
+      isNew = failure == null;
+      // The first failure names the cause, and a constant text is logged once.
+      failure = isNew ? reason : failure;
+      failureCount++;
+    }
+    if (isNew) {
+      failureListener.run();
+    }
+  }
+
+  synchronized void requestProbe() {
+    isProbeRequested = true;
+  }
+
+  public synchronized long getFailureCount() {
+    return failureCount;
+  }
+
+  /** Ends the failure, unless there have been more than {@code knownFailureCount}. */
+  synchronized void clearFailure(long knownFailureCount) {
+    if (failureCount == knownFailureCount) {
+      failure = null;
+    }
+  }
+
+  /** Returns why the disk does not work; empty if it does, however slowly. */
+  public synchronized Optional<String> findProblem() {
+    return Optional.ofNullable(failure == null && isBlocked() ? BLOCKED_PROBLEM : failure)
+        .map(reason -> "the disk fails: " + reason);
+  }
+
+  public synchronized boolean isBlocked() {
+    long nowNanos = clock.nanoTime();
+    return hasCallOlderThan(CALL_TIMEOUT)
+        || callsByKind.values().stream()
+            .anyMatch(calls ->
+                !calls.running.isEmpty()
+                    && nowNanos - calls.progressNanos > STALL_DURATION.toNanos());
+  }
+
+  /** Returns whether the last syncs of the log were slow. */
+  public synchronized boolean isSlow() {
+    return consecutiveSlowCount >= MIN_SLOW_SYNC_COUNT;
+  }
+
+  /** Returns whether only a probe can show that the disk works. */
+  synchronized boolean takeProbeRequest() {
+    boolean wasRequested = isProbeRequested;
+    isProbeRequested = false;
+    return wasRequested || failure != null || hasCallOlderThan(SLOW_CALL_DURATION);
+  }
+
+  private boolean hasCallOlderThan(Duration age) {
+    long nowNanos = clock.nanoTime();
+    return callsByKind.values().stream()
+        .anyMatch(calls ->
+            !calls.running.isEmpty()
+                && nowNanos - calls.running.getFirst().startNanos > age.toNanos());
+  }
+}
