@@ -41,6 +41,33 @@ function createCell(content, numeric) {
   return createElement("td", { class: "number range" }, bounds.join("\u00a0– "));
 }
 
+/** The rest of a cell is within its padding. */
+const VISIBLE_RATIO = 0.98;
+
+/** @type {WeakMap<Element, IntersectionObserver>} */
+const clippingObservers = new WeakMap();
+
+/**
+ * Hides the numbers of a column while an edge of `container` cuts it, because the rest would read as other numbers.
+ * @param {Element} container @param {HTMLElement[]} headers @param {HTMLElement[]} rows
+ */
+function hideClippedNumbers(container, headers, rows) {
+  clippingObservers.get(container)?.disconnect();
+  const observer = new IntersectionObserver(
+    (entries) => {
+      for (const { target, isIntersecting, intersectionRect, boundingClientRect } of entries) {
+        const column = headers.findIndex((header) => header === target);
+        const isClipped =
+          isIntersecting && intersectionRect.width < VISIBLE_RATIO * boundingClientRect.width;
+        for (const row of rows) row.children[column].classList.toggle("clipped", isClipped);
+      }
+    },
+    { root: container, threshold: [0, VISIBLE_RATIO] },
+  );
+  for (const header of headers) if (header.matches(".number")) observer.observe(header);
+  clippingObservers.set(container, observer);
+}
+
 /**
  * The rows are one Tab stop, within which the arrow keys move.
  * @param {HTMLElement[]} elements @param {(index: number) => void} onSelect
@@ -95,5 +122,6 @@ export function renderTable(container, columns, rows, options = {}) {
       createElement("tbody", {}, ...rowElements),
     ),
   );
+  hideClippedNumbers(container, headers, rowElements);
   listFocusable()[focusIndex]?.focus({ preventScroll: true });
 }

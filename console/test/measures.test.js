@@ -65,25 +65,36 @@ test("marks values that lack a site, and starts again at page 1 when they change
   await waitForText("#result-table tbody", /^[^≈]+$/);
 });
 
-test(
-  "fits the rules with values and the adjusted lift at 1280 px",
-  { todo: "known bug O720: the edge of the table cuts a number" },
-  async (context) => {
-    await insertTemporaryBaskets(context, "north", "2024-03-10", [
-      [40, { items: ["tea", "sparkling-mineral-water"], values: [1200.5, 3400.25] }],
-    ]);
-    await page.setViewportSize({ width: 1280, height: 800 });
-    await openExactAnswer("threshold=5%&view=rules", "administrator");
-    await page.getByRole("checkbox", { name: "Adjusted lift" }).check();
-    await waitForText("#result-table thead", "Lift Adjusted lift");
-    await getField("Values").check();
-    await waitForText("#result-table thead", "Value");
-    await page.locator("#result-table[aria-busy=false] tbody tr").first().click();
-    await page.locator("#itemset-facts").waitFor();
-    const hiddenWidth = await page.locator("#result-table table").evaluate((table) => {
-      const viewport = table.closest(".scroll") ?? table;
-      return viewport.scrollWidth - viewport.clientWidth;
+test("fits the rules with values and the adjusted lift at 1280 px, and cuts no number below", async (context) => {
+  await insertTemporaryBaskets(context, "north", "2024-03-10", [
+    [40, { items: ["tea", "sparkling-mineral-water"], values: [1200.5, 3400.25] }],
+  ]);
+  await page.setViewportSize({ width: 1280, height: 800 });
+  await openExactAnswer("threshold=5%&view=rules", "administrator");
+  await page.getByRole("checkbox", { name: "Adjusted lift" }).check();
+  await waitForText("#result-table thead", "Lift Adjusted lift");
+  await getField("Values").check();
+  await waitForText("#result-table thead", "Value");
+  await page.locator("#result-table[aria-busy=false] tbody tr").first().click();
+  await page.locator("#itemset-facts").waitFor();
+  const hiddenWidth = await page.locator("#result-table table").evaluate((table) => {
+    const viewport = table.closest(".scroll") ?? table;
+    return viewport.scrollWidth - viewport.clientWidth;
+  });
+  assert.equal(hiddenWidth, 0);
+
+  for (const width of [500, 530, 560]) {
+    await page.setViewportSize({ width, height: 800 });
+    await page.locator("#result-table thead").scrollIntoViewIfNeeded();
+    await page.waitForFunction(() => {
+      const viewport = /** @type {Element} */ (document.querySelector("#result-table"));
+      const edge = viewport.getBoundingClientRect().left + viewport.clientWidth;
+      return (
+        viewport.scrollWidth > viewport.clientWidth &&
+        [...viewport.querySelectorAll("td.number:not(.clipped)")]
+          .map((cell) => cell.getBoundingClientRect())
+          .every(({ left, right }) => left >= edge || right <= edge + 4)
+      );
     });
-    assert.equal(hiddenWidth, 0);
-  },
-);
+  }
+});
