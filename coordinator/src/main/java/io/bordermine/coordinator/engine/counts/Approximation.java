@@ -290,6 +290,8 @@ public final class Approximation {
         Math.max(
             untrackedBound,
             highestCount < 0 ? 0 : Math.min(maxCount, highestCount + widening.inserted()));
+    boolean listsUncertainRow =
+        counts.findHighestExactCountBelow(minCount + widening.expired()) >= minListedCount;
     int firstBoundedIndex = counts.getFirstBoundedIndex();
     for (int index = Math.max(1, firstBoundedIndex); index < plan.size(); index++) {
       long upper = estimates[index] < 0 ? 0 : getUpperBound(index);
@@ -300,9 +302,17 @@ public final class Approximation {
               || retained.test(index))) {
         unlistedBound = Math.max(unlistedBound, upper);
         highestEstimate = Math.max(highestEstimate, estimates[index]);
-      } else if (!isEstimateFrequent) {
-        extraIndexes.add(index);
+      } else {
+        listsUncertainRow |= getLowerBound(index) < minCount;
+        if (!isEstimateFrequent) {
+          extraIndexes.add(index);
+        }
       }
+    }
+    // A later answer at this cut drops a row that proves infrequent, which must not raise the
+    // bound.
+    if (listsUncertainRow) {
+      unlistedBound = Math.max(unlistedBound, minCount - 1);
     }
     // Rows above a threshold are shared with other answers, while extra rows are stored for each.
     minEstimate = Math.min(minCount, highestEstimate + 1);
@@ -342,9 +352,15 @@ public final class Approximation {
         && previous.extraIndexes.equals(extraIndexes)) {
       return previous;
     }
-    if (refines(previous)) {
-      return this;
+    Approximation result = refines(previous) ? this : copyIntersection(previous);
+    // A dropped row was uncertain, and so is within the previous bound too.
+    if (minCount <= previous.minCount) {
+      result.unlistedBound = Math.min(result.unlistedBound, previous.unlistedBound);
     }
+    return result;
+  }
+
+  private Approximation copyIntersection(Approximation previous) {
     var union = new PlanUnion(plan, previous.plan, List.of());
     int[] sources = previous.getListed().stream().toArray();
     int[] indexes = Arrays.stream(sources).map(union::addItemset).toArray();

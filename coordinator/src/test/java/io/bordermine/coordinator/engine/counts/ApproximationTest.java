@@ -1,9 +1,9 @@
 package io.bordermine.coordinator.engine.counts;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.engine.counts.TierModel.ModelSite;
 import io.bordermine.core.result.ItemsetListing;
@@ -43,14 +43,26 @@ class ApproximationTest {
     Approximation recomputed =
         Approximation.create(snapshot, new CutChanges(5, 5, 0), MIN_COUNT, 1, new float[0]);
 
-    long nextBound = recomputed.intersect(first).getUnlistedBound();
+    assertEquals(first.getUnlistedBound(), recomputed.intersect(first).getUnlistedBound());
+  }
 
-    assertTrue(nextBound < MIN_COUNT, "unlisted bound " + nextBound);
+  @Test
+  void rowThatProvesInfrequentDoesNotRaiseTheUnlistedBound() {
+    ModelSite site = new ModelSite("north");
+    site.insertBaskets((int) MIN_COUNT - 2, "a").insertBaskets(160, "b");
+    TierModel tier = new TierModel(List.of(site));
+    tier.growTo(10);
+    TierSnapshot snapshot = tier.takeSnapshot();
+    Approximation first =
+        Approximation.create(snapshot, new CutChanges(2, 0, 0), MIN_COUNT, 1, new float[0]);
+    Approximation next =
+        Approximation.create(snapshot, CutChanges.NONE, MIN_COUNT, 1, new float[0])
+            .intersect(first);
+
+    assertEquals(2, first.getListing().countRows());
+    assertEquals(1, next.getListing().countRows());
     assertTrue(
-        nextBound > first.getUnlistedBound(),
-        "O361 no longer shows: expect at most the first bound, and remove its known issue");
-    abort(
-        "known bug O361: the unlisted bound rose from %d to %d"
-            .formatted(first.getUnlistedBound(), nextBound));
+        next.getUnlistedBound() >= MIN_COUNT - 2, "unlisted bound " + next.getUnlistedBound());
+    assertTrue(next.getUnlistedBound() <= first.getUnlistedBound());
   }
 }
