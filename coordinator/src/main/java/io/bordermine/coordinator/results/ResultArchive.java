@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -158,8 +157,7 @@ public final class ResultArchive {
   /** Without a level, only the filter uses the stored catalog, and its matches are far smaller. */
   private static ItemCatalog createCatalog(Header header, String[] itemNames) {
     if (header.mapped()) {
-      return ItemCatalog.createLevelValues(
-          header.catalog(), Objects.requireNonNullElse(header.levelCategories(), List.of()));
+      return ItemCatalog.createLevelValues(header.catalog(), header.levelCategories());
     }
     var catalog = new ItemCatalog(header.catalog());
     return !header.filter().needsCatalog()

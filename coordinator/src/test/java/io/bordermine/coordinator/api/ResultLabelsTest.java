@@ -3,8 +3,6 @@ package io.bordermine.coordinator.api;
 import static io.bordermine.coordinator.api.ApiFixture.parseLines;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
@@ -292,10 +290,14 @@ final class ResultLabelsTest {
     String path = "/v1/results/" + rewriteAsVersion2("brands");
     assertEquals(2, parseLines(api.sendGet(path)).size());
     var response = api.sendGet(path + "?excludeCategory=Alcohol");
-    assertEquals(
-        400, response.statusCode(), "O95 no longer shows: expect 200, and remove its known issue");
-    assertTrue(response.body().contains("Alcohol"), response.body());
-    abort("known bug O95: a result that 0.3.0 saved lacks the categories without values");
+    assertEquals(200, response.statusCode(), response.body());
+    assertEquals(2, parseLines(response).size());
+    assertEquals(0, parseLines(api.sendGet(path + "?includeCategory=Alcohol")).size());
+
+    // A category that has values of the result only now would silently match none of them.
+    String laterCatalog = BRAND_CATALOG.replace("Food", "Grocery");
+    assertEquals(200, api.sendRequest("PUT", "/v1/catalog", laterCatalog).statusCode());
+    assertEquals(400, api.sendGet(path + "?excludeCategory=Grocery").statusCode());
   }
 
   /** Gives a saved result the archive header of 0.3.0, and returns its new resultId. */

@@ -39,6 +39,10 @@ public final class ItemCatalog {
   private final WeakCache<String[], String[]> namesByCodes;
   private final boolean levelValues;
   private final Set<String> categories;
+
+  /** Whether a saved level knows only the categories of its values. */
+  private boolean lacksEmptyCategories;
+
   private final Map<String, Set<String>> categoriesByMixedValue;
   private final SortedSet<String> levelNames;
   private final CatalogMatches fixedMatches;
@@ -313,11 +317,32 @@ public final class ItemCatalog {
     return mixedValues;
   }
 
-  /** Returns the catalog of a level. Its {@code categories} exist even if no value is in them. */
-  public static ItemCatalog createLevelValues(List<Item> values, List<String> categories) {
+  /**
+   * Returns the catalog of a level.
+   *
+   * @param categories exist even if no value is in them; null if those are unknown
+   */
+  public static ItemCatalog createLevelValues(
+      List<Item> values, @Nullable List<String> categories) {
     var catalog = new ItemCatalog(values, true);
-    catalog.categories.addAll(categories);
+    catalog.lacksEmptyCategories = categories == null;
+    catalog.categories.addAll(Objects.requireNonNullElse(categories, List.of()));
     return catalog;
+  }
+
+  public boolean lacksEmptyCategories() {
+    return lacksEmptyCategories;
+  }
+
+  /**
+   * Returns the values of this level with each further category of the {@code current} ones that
+   * has none of them. Such a category matches no value in either catalog.
+   */
+  public ItemCatalog addEmptyCategories(ItemCatalog current) {
+    Set<String> known = new HashSet<>(current.categories);
+    itemsByCode.keySet().forEach(value -> known.remove(current.getCategory(value)));
+    known.addAll(categories);
+    return known.equals(categories) ? this : createLevelValues(getItems(), List.copyOf(known));
   }
 
   public List<String> getCategories() {

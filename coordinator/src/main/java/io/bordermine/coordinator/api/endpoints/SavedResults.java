@@ -171,6 +171,13 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
     if (!Documents.isSavedResultId(resultId)) {
       return catalog;
     }
+    if (catalog.lacksEmptyCategories()) {
+      String level =
+          JsonMapper.shared().readTree(lease.getDescription()).at("/scope/level").asString();
+      if (currentCatalog.getLevelNames().contains(level)) {
+        catalog = catalog.addEmptyCategories(currentCatalog.getLevel(level).values());
+      }
+    }
     SavedView.StoredMatches matches = readStoredResult(resultId).viewMatches();
     return matches == null
         ? catalog
