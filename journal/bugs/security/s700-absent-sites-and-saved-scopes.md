@@ -26,4 +26,4 @@ The same mistakes were in further places, which the fixes cover:
 - An analyst's own retained and saved results, copies of saved ones, and approximate rows that were masked at the former setting.
 - A lagging site's earlier position that had passed a check, although its later baskets now hide another site's small day. This one has no test.
 
-The tests of S702 and S703 were seen to fail without their fixes.
+The tests of S702 and S703 were seen to fail without their fixes. So were the cases of `OutageDisclosureTest` for the whole chain, a small day, a rare tag value and a raised setting.
