@@ -65,12 +65,29 @@ The oracle found none of 84,422 rows wrong, from the first and third run of 436d
 
 **The gain is the converged answer, the outage, X2's timeouts and the restart.** The exact answer with all sites at 0.005% comes no sooner after X1, and hardly sooner after X2.
 
-**X3 is worse,** against the two old runs on an uncontended host. The cause is not established; two differences are known:
+**X3 is worse just after X2,** against the two old runs on an uncontended host, but [not alone](#x3-alone). Two differences are known:
 
 - X3 follows X2 at once, and X2 ended after 74 to 91 s instead of 121 to 149. The deferred excesses and the cleaner may not have finished. In each run a query at 0.002% was sent 2.6 s into
-  the phase, before the freeze, and waited in `counting` for 9 s or until its timeout. X3 alone was not run.
+  the phase, before the freeze, and waited in `counting` for 9 s or until its timeout.
 - `JoinCodec.decode` takes 42% of the successor's workers instead of 33%, although its sort is gone. Slow links are now known as such after a reconnection, so more replies have that codec.
   The successor used 3.7 of its 4 cores.
+
+### X3 alone
+
+a05a61e1 and a43e46db in turn, with seed 52817 and `undisturbed:seconds=15 launch-failover:seconds=42`. One run of each build had a contended host, and is in parentheses. The second pair had a profile.
+
+| Run by run; seconds | a05a61e1 | a43e46db |
+|---|---|---|
+| The virtual cores' wait for the host | 1, 1, (447) | 0, (248), 0 |
+| p99 of 350 to 660 queries | 6.3, 4.5, (timeout) | 5.1, (23.9), 3.7 |
+| Timeouts | 0, 0, (8) | 0, (2), 0 |
+| p99 at 0.05% and above | 2.5, 2.5, (5.3) | 1.6, (8.8), 1.5 |
+| Exact with all sites at 0.05%; 0.005% | 2.4, 2.5, (4.7); 3.4, 3.4, (16.8) | 1.5, (4.5), 1.6; 3.9, (28.2), 4.1 |
+| At 0.002% | 12.6, 11.4, (over 75) | 14.7, (66.6), 12.5 |
+| Undisturbed p99, of 140 queries | 0.57, 0.56, (0.93) | **0.74**, (1.55), **1.04** |
+
+So the failover itself is no slower, and the loss above most likely comes from what the expiry had left. Both builds miss the target of 3 s. The contended runs repeat the full-size run's finding: a leader that lacks CPU falls behind in a launch.
+The slowest undisturbed queries are slower in both clean runs. The leader took 0.5 and 0.7 GB of replies in those 15 s, against 0.3 and 0.5; I did not find out why.
 
 ### Where the time goes in 436d3fc6
 

@@ -4,7 +4,7 @@
 
 Left to try:
 
-- Find why X3 is slower than in 0.5.0 on [multiplied sites](../../measurements/multiplied-limits.md), by running `launch-failover` without the expiry before it.
+- Find what an expiry leaves that slows the next failover. [Alone](../../measurements/multiplied-limits.md#x3-alone), X3 is no slower than in 0.5.0.
 - Let a leader whose workers lag for seconds, or whose machine has a high steal time, hand over to a current follower.
 - Give the followers' copy of the log a share of the leader's link that does not shrink with its scheduling delay, or pause the deep tier, even while it is used, before they lag by gigabytes.
 - Let the followers, which are idle, add an expiry's excesses.

@@ -9,7 +9,11 @@ import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SiteDirective;
 import java.util.List;
 
-/** The leading coordinator's view of the cluster. */
+/**
+ * The leading coordinator's view of the cluster.
+ *
+ * @param retiredCopies the connected copies of sites that are no members
+ */
 public record EngineStatus(
     Membership membership,
     Cut published,
@@ -17,7 +21,8 @@ public record EngineStatus(
     int activeQueryCount,
     List<TierStatus> tiers,
     List<FrequentSetStatus> frequentSets,
-    List<SiteStatus> sites) {
+    List<SiteStatus> sites,
+    List<CopyStatus> retiredCopies) {
   /** Includes the writes that the sites have reported and no answer has published yet. */
   public long countLatestBaskets() {
     return sites.stream().mapToLong(site -> site.countLatestBaskets(published)).sum();

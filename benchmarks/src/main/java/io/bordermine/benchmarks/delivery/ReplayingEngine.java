@@ -177,6 +177,6 @@ final class ReplayingEngine implements QueryEngine {
                     List.of()))
             .toList();
     return CompletableFuture.completedFuture(
-        new EngineStatus(membership, cut, 0, 0, List.of(), List.of(), sites));
+        new EngineStatus(membership, cut, 0, 0, List.of(), List.of(), sites, List.of()));
   }
 }

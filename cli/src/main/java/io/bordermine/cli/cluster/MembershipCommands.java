@@ -2,6 +2,7 @@ package io.bordermine.cli.cluster;
 
 import io.bordermine.cli.client.ConnectionOptions;
 import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
 import io.bordermine.client.RequestBody;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -302,11 +303,14 @@ final class MembershipCommands {
 
     @Override
     public void run() {
-      connection.callCoordinator(
-          new ApiRequest(
-              "POST",
-              "/v1/membership/confirm-state",
-              RequestBody.ofJson(Map.of("acceptLossOf", lostParts))));
+      try (BordermineClient client = connection.createClient()) {
+        // This finds the leader. A follower of release 0.5.0 redirects only the paths that it has.
+        var _ = client.callCoordinator(ApiRequest.createGet("/v1/status"));
+        var _ =
+            client.callCoordinator(
+                ApiRequest.createPost(
+                    "/v1/membership/confirm-state", Map.of("acceptLossOf", lostParts)));
+      }
       System.out.println("The coordinators' state is confirmed.");
     }
   }

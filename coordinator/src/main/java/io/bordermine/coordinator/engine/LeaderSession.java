@@ -249,6 +249,7 @@ final class LeaderSession implements ChildRegistry.Listener {
   EngineStatus getStatus() {
     return StatusReport.create(
         sources,
+        children.streamCopies(),
         executions.size(),
         site ->
             store

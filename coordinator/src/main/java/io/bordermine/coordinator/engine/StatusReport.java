@@ -21,7 +21,10 @@ final class StatusReport {
   private StatusReport() {}
 
   static EngineStatus create(
-      QuerySources sources, int requestCount, Function<String, SiteDirective> directives) {
+      QuerySources sources,
+      Stream<SiteCopy> copies,
+      int requestCount,
+      Function<String, SiteDirective> directives) {
     Map<Site, String> lateRequests = sources.dispatcher().describeLateRequests();
     return new EngineStatus(
         sources.directory().getMembership(),
@@ -38,6 +41,11 @@ final class StatusReport {
         sources.directory().getSites().stream()
             .map(
                 site -> describeSite(sources, lateRequests, site, directives.apply(site.getName())))
+            .toList(),
+        copies
+            .filter(SiteCopy::isConnected)
+            .map(SiteCopy::status)
+            .filter(copy -> sources.directory().findSite(copy.getSite()).isEmpty())
             .toList());
   }
 

@@ -379,7 +379,8 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
             0,
             tiers,
             frequentSets,
-            List.of(site)));
+            List.of(site),
+            List.of()));
   }
 
   @Override

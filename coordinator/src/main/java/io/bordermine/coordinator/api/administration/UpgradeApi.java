@@ -8,6 +8,7 @@ import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.coordinator.state.SettingsService;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.NodeEndpoint;
 import io.bordermine.runtime.Release;
 import io.bordermine.server.Access;
@@ -76,12 +77,19 @@ public record UpgradeApi(
                 site.copies().stream()
                     .filter(copy ->
                         copy.connected() && !copy.replaced() && copy.node().equals(listed.getId()))
-                    .map(copy ->
-                        new Release(copy.report().getRelease(), copy.report().getMaxVersion()))
+                    .map(copy -> getRelease(copy.report()))
                     .findFirst()));
       }
     }
+    // The finalization would lock these out, and the site may be added again.
+    status
+        .retiredCopies()
+        .forEach(copy -> nodes.add(new NodeRelease(copy.getNode(), Optional.of(getRelease(copy)))));
     return nodes;
+  }
+
+  private static Release getRelease(CopyStatus copy) {
+    return new Release(copy.getRelease(), copy.getMaxVersion());
   }
 
   private static void requireUpgradedNodes(
