@@ -977,7 +977,7 @@ components:
         cut: {$ref: "#/components/schemas/CountsBySite"}
         cutAgeMs: {type: [integer, "null"]}
         scope: {$ref: "#/components/schemas/Scope"}
-        catalogVersion: {type: integer, format: int64, description: Only with a level}
+        catalogVersion: {type: integer, format: int64, description: Only with a level or itemGroups}
         mixedValues: {type: object, additionalProperties: {type: string}, description: "The level's values that a filtered category contains in part, each with the category that it counts as"}
         membership:
           type: object
@@ -1219,6 +1219,7 @@ components:
       properties:
         name: {type: string, readOnly: true}
         sites: {type: array, minItems: 1, items: {type: string}}
+        expectedSites: {type: array, writeOnly: true, items: {type: string}, description: A group that has neither these nor sites gives 412}
     SiteGroups: {type: object, properties: {siteGroups: {type: array, items: {$ref: "#/components/schemas/SiteGroup"}}}}
     DeleteReply: {type: object, properties: {deleted: {type: boolean, description: Whether it existed}}}
     SubstituteSort: {enum: [pValue, lift, count, expectedCount, itemCount], default: pValue}
