@@ -16,7 +16,7 @@ final class InitialSettings {
   private InitialSettings() {}
 
   /**
-   * Returns the values that expire and disclose the least, the most common zone and the lowest
+   * Returns the values that expire and disclose the least, the most common zone and the cluster
    * version.
    */
   static SharedSettings mergeConfigurations(
@@ -36,14 +36,25 @@ final class InitialSettings {
     SharedSettings first =
         local.toBuilder()
             .setVersion(FirstSettings.VERSION)
-            .setClusterVersion(
-                reports.stream()
-                    .mapToInt(CopyStatus::getMaxVersion)
-                    .reduce(Release.CURRENT.version(), Math::min))
+            .setClusterVersion(selectClusterVersion(reports))
             .setTimeZone(
                 Collections.max(countsByZone.entrySet(), Map.Entry.comparingByValue()).getKey())
             .build();
     return all.stream().reduce(first, FirstSettings::includeConfiguration);
+  }
+
+  /** A new cluster starts at the highest common version, and a restored one at its backups'. */
+  private static int selectClusterVersion(List<CopyStatus> reports) {
+    int restoredVersion =
+        reports.stream()
+            .mapToInt(report -> report.getInitialSettings().getClusterVersion())
+            .filter(version -> version > 0)
+            .max()
+            .orElse(Release.CURRENT.version());
+    return reports.stream()
+        .mapToInt(CopyStatus::getMaxVersion)
+        .reduce(
+            Math.clamp(restoredVersion, Release.MIN_VERSION, Release.CURRENT.version()), Math::min);
   }
 
   /** Returns {@code stored} with the configurations of the sites that have reported too late. */

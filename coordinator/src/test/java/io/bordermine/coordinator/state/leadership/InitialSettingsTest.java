@@ -6,6 +6,7 @@ import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.runtime.Release;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,6 +27,25 @@ class InitialSettingsTest {
             .build(),
         InitialSettings.mergeConfigurations(
             createSettings(leaderDays, "UTC", 2).build(), List.of(), List.of(report, report)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, -1, -1", "-1, 0, 0", "0, 0, 0"})
+  void restoredSitesFinalizeNoUpgrade(int firstOffset, int secondOffset, int expectedOffset) {
+    int version = Release.CURRENT.version();
+    SharedSettings configured = createSettings(0, "UTC", 5).build();
+    // A node without a backup states no version.
+    List<CopyStatus> reports =
+        Stream.of(0, version + firstOffset, version + secondOffset)
+            .map(backupVersion ->
+                CopyStatus.newBuilder()
+                    .setMaxVersion(version)
+                    .setInitialSettings(configured.toBuilder().setClusterVersion(backupVersion))
+                    .build())
+            .toList();
+    assertEquals(
+        version + expectedOffset,
+        InitialSettings.mergeConfigurations(configured, List.of(), reports).getClusterVersion());
   }
 
   private static SharedSettings.Builder createSettings(
