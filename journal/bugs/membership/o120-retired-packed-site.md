@@ -10,4 +10,6 @@
 **Undone attempt** (ef03f4a7). Each entry of `changes` in `/v1/membership` got the retired copies, from which `add-site` took the ids. It passed its independent test with four layouts of 0.3.0.
 But `UpgradeTest` requires that reply to equal the earlier release's, and nine of its cases failed. The bug affects only local clusters and loses nothing, so that test was kept as it is.
 
-**Test.** `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` is expected to fail.
+**Fix.** The nodes of a retired site keep its directory. For a site that no file lists, `add-site` takes the processes of the local cluster that have that directory. No reply changes.
+
+**Test.** `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` was the expected failure, and now also counts the earlier basket.

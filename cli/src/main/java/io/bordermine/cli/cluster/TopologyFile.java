@@ -10,6 +10,7 @@ import io.bordermine.node.configuration.StrictJson;
 import io.bordermine.node.process.JvmOptions;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -93,16 +94,29 @@ final class TopologyFile implements Closeable {
 
   private SiteConfiguration createSite(String site) {
     requireLocal("site " + site);
-    int nodeCount = original.sites().getFirst().getProcessIds().size();
     return knownSites.computeIfAbsent(
-        site,
-        _ ->
-            SiteConfiguration.fromProcessIds(
-                site,
-                IntStream.range(0, nodeCount)
-                    .mapToObj(index -> SiteConfiguration.formatProcessId(site, index))
-                    .toList(),
-                null));
+        site, _ -> SiteConfiguration.fromProcessIds(site, selectProcessIds(site), null));
+  }
+
+  /**
+   * Releases before 0.4.0 wrote no {@link FormerSites}, but a retired site's nodes keep its log.
+   */
+  private List<String> selectProcessIds(String site) {
+    List<String> formerIds =
+        original.listProcesses(Role.SITE).stream()
+            .filter(process ->
+                Files.isDirectory(
+                    SiteConfiguration.resolveLogDirectory(
+                        directory.resolve(process.dataDirectory()), site)))
+            .map(ProcessConfiguration::id)
+            .toList();
+    int nodeCount = original.sites().getFirst().getProcessIds().size();
+    return Stream.concat(
+            formerIds.stream(),
+            IntStream.range(formerIds.size(), nodeCount)
+                .mapToObj(index -> SiteConfiguration.formatProcessId(site, index)))
+        .distinct()
+        .toList();
   }
 
   private ProcessConfiguration ensureProcess(String id) {

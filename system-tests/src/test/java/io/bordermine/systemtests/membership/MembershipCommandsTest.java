@@ -1,6 +1,5 @@
 package io.bordermine.systemtests.membership;
 
-import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertLinesMatch;
@@ -308,8 +307,9 @@ class MembershipCommandsTest {
       runCommand("retire-site", "site-001").assertSuccess();
       // Earlier releases did not write this file.
       Files.delete(directory.resolve("former-sites.json"));
-      Commands.Result addition = runCommand("add-site", "site-001");
-      expectFailure("O120", addition::assertSuccess);
+      runCommand("add-site", "site-001").assertSuccess();
+      insertBasket(cluster, "site-001", "second");
+      assertEquals(2, runQuery(cluster).basketCount());
     }
   }
 
