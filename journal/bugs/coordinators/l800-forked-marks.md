@@ -7,15 +7,20 @@ The disk was lost again, north returned, and the same backup was restored. `conf
 
 **Cause.** The emptied log had continued from south's lower number, so the sites held marks of two forks. Only the checksums of the mark with the highest number were compared, which was north's older one.
 
-**Fix.** Along one history, the larger of `lost_number` and `confirmed_number` never decreases. A mark that knows a later loss than a mark with a higher number is therefore no predecessor of it, and its checksums are compared too,
+**First fix.** Along one history, the larger of `lost_number` and `confirmed_number` never decreases. A mark that knows a later loss than a mark with a higher number is therefore no predecessor of it, and its checksums are compared too,
 in whichever order the sites report. No format changes: `lost_checksums` was a list already.
 
 **Rejected.** Comparing every reported mark would name a loss after a complete restore whenever one site was off during the last change.
 
 **Cost.** After such a fork, a part in which the two forks differ is always named, even if the operator has restored the later one.
 
-**Limit, by reading.** Numbers can prove a fork, but not its absence. If the absent site's mark knows an earlier loss with an equal or higher number than the other fork does, it still passes for a successor.
-That takes three disk losses, with one site off during the first and another during the second. Closing it needs each mark's ancestry.
+**What remained.** Numbers can prove a fork, but not its absence. If the absent site's mark knows an earlier loss with an equal or higher number than the other fork does, it still passes for a successor.
+That takes three disk losses, with one site off during the first and another during the second.
 
-**Tests.** `LossAcceptanceTest.higherMarkOfAnEarlierForkHidesNoLostChange` fails without the fix in all three orders of the reports. `olderMarkOfTheSameHistoryNamesNoLoss` guards against the rejected option.
+**Second fix.** Each mark names its `ancestors`: the last marks of the eight latest other leaderships that it follows. The checksums of a lost mark are compared unless another lost mark descends from it. That replaces the
+comparison of numbers. A mark of 0.5.0 has no ancestors, and passes for the successor of each lower one, as before.
+
+**Cost.** Up to about 120 bytes in each mark. After a loss, a site that was off during the changes of more than eight leaderships makes `confirm-state` name a part that is not lost.
+
+**Tests.** `LossAcceptanceTest.higherMarkOfAnEarlierForkHidesNoLostChange` fails without the fix in all three orders of the reports. With `knowsEarlierLoss` it has the three losses, and failed with the first fix. `olderMarkOfTheSameHistoryNamesNoLoss` guards against the rejected option.
 The independent script passes.

@@ -38,3 +38,7 @@ While a current copy reports that and none serves, requests that include the sit
 the answer then names a sequence that only the lost history has.
 
 **Test.** `LostHistoryTest.formerLeaderAnswersNothingFromAHistoryThatItsSuccessorHasReplaced`, with and without a restart of the site. The case without one was the expected failure before the fix.
+
+**The two remaining cases.** I looked for a fix, and built none. A leader knows one chain hash of the lost history, at its last sequence. A shorter log cannot be compared with that, and a follower's report only if it has the same sequence.
+Both cases equal, in all that any node holds, a site that has lost its last writes and taken no others, for which the answer is right. Refusing both is the first rejected option above.
+`formerLeaderAnswersNothingIfTheSiteIsOffAtItsReturn` and `formerLeaderAnswersNothingIfTheSiteRestartsWithAShorterLog` are expected to fail; the history's check calls both answers wrong.

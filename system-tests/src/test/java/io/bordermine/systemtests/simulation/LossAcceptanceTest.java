@@ -18,6 +18,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After the loss of a coordinator's disk, no statement accepts a loss that it does not name. */
@@ -146,8 +147,15 @@ class LossAcceptanceTest extends MembershipScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "higher", "lower"})
-  void higherMarkOfAnEarlierForkHidesNoLostChange(String delayedMark) {
+  @CsvSource({
+    "none,false",
+    "higher,false",
+    "lower,false",
+    "none,true",
+    "higher,true",
+    "lower,true"
+  })
+  void higherMarkOfAnEarlierForkHidesNoLostChange(String delayedMark, boolean knowsEarlierLoss) {
     List<Copy> higherNodes = List.copyOf(getLastSite().nodes());
     List<Copy> lowerNodes =
         cluster.sites.subList(0, 2).stream().flatMap(other -> other.nodes().stream()).toList();
@@ -156,6 +164,15 @@ class LossAcceptanceTest extends MembershipScenario {
     lowerNodes.forEach(node -> node.machine.crash());
     for (int index = 0; index < 12; index++) {
       saveDocument("site-groups/a", index % 2 == 0 ? "other" : "first");
+    }
+    if (knowsEarlierLoss) {
+      wipeCoordinator();
+      saveDocument("site-groups/a", "first");
+      waitFor(
+          getService()
+              .confirmCut(true, Set.of(cluster.sites.get(0).id(), cluster.sites.get(1).id())));
+      confirmState();
+      runSeconds(5);
     }
     higherNodes.forEach(node -> node.machine.crash());
     cutPower(COORDINATOR);

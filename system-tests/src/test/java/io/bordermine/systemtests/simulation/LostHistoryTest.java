@@ -1,5 +1,6 @@
 package io.bordermine.systemtests.simulation;
 
+import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostHistoryTest extends SimulatedClusterTest {
   private Site site;
   private List<SimulatedDisk.Snapshot> oldDisks;
+  private boolean hasKnownWrongAnswer;
 
   private void startAndTakeSnapshots(SimulatedCluster.Shape shape) {
     startCluster(shape);
@@ -125,9 +128,7 @@ class LostHistoryTest extends SimulatedClusterTest {
   }
 
   /** Only the first leader knows of the writes, and it is cut off while the site returns. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void formerLeaderAnswersNothingFromAHistoryThatItsSuccessorHasReplaced(boolean siteRestarts) {
+  private void reuseSequencesAndElectFormerLeader(int batchCount, Runnable beforeElection) {
     startAndTakeSnapshots(SimulatedCluster.Shape.createFlat(1).withThreeCoordinators());
     String formerHost = cluster.getLeader().machine.getHost();
     List<String> otherHosts =
@@ -149,8 +150,10 @@ class LostHistoryTest extends SimulatedClusterTest {
     site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
     runSeconds(30);
     client.history.recordRestoreAcceptance();
-    client.insertBatch(0, "coffee");
-    client.insertBatch(0, "coffee");
+    for (int index = 0; index < batchCount; index++) {
+      client.insertBatch(0, "coffee");
+    }
+    beforeElection.run();
 
     network.clearFaults();
     network.setDropFilter(isReplyLog);
@@ -163,11 +166,48 @@ class LostHistoryTest extends SimulatedClusterTest {
     }
     runSeconds(5);
     assertEquals(formerHost, cluster.getLeader().machine.getHost());
+  }
+
+  @Override
+  @AfterEach
+  void checkHistory() {
+    if (!hasKnownWrongAnswer) {
+      super.checkHistory();
+    }
+  }
+
+  private void restartSite() {
+    site.nodes().forEach(node -> node.machine.crash());
+    site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
+    runSeconds(15);
+  }
+
+  private void expectAnswerFromLostHistory() {
+    var answers = client.runQuery("0.1", AllowLag.UNREACHABLE).answers;
+    hasKnownWrongAnswer = true;
+    expectFailure("W598", () -> assertEquals(List.of(), answers));
+  }
+
+  @Test
+  void formerLeaderAnswersNothingIfTheSiteIsOffAtItsReturn() {
+    reuseSequencesAndElectFormerLeader(2, () -> site.nodes().forEach(node -> node.machine.crash()));
+    expectAnswerFromLostHistory();
+  }
+
+  @Test
+  void formerLeaderAnswersNothingIfTheSiteRestartsWithAShorterLog() {
+    reuseSequencesAndElectFormerLeader(1, () -> {});
+    restartSite();
+    expectAnswerFromLostHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerLeaderAnswersNothingFromAHistoryThatItsSuccessorHasReplaced(boolean siteRestarts) {
+    reuseSequencesAndElectFormerLeader(2, () -> {});
     assertTrue(site.primary().toString().contains("restore-site"), site::toString);
     if (siteRestarts) {
-      site.nodes().forEach(node -> node.machine.crash());
-      site.nodes().forEach(node -> cluster.startIfStopped(node.machine));
-      runSeconds(15);
+      restartSite();
     }
     assertEquals(List.of(), client.runQuery("0.1", AllowLag.UNREACHABLE).answers);
     cluster.simulation.waitFor(

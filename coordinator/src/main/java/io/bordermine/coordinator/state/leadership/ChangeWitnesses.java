@@ -15,6 +15,7 @@ import io.bordermine.protocol.wire.SharedSettings;
 import io.bordermine.protocol.wire.StateChecksums;
 import io.bordermine.runtime.Release;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,9 @@ import java.util.stream.Stream;
 public final class ChangeWitnesses {
   /** The configuration repeats the first type, and the sites' epochs the second. */
   private static final Set<String> RECOVERABLE_EVENT_TYPES = Set.of("create", "replace");
+
+  /** A mark of an earlier leadership is taken for that of another fork, which is safe. */
+  private static final int MAX_ANCESTOR_COUNT = 8;
 
   private final long leadershipId;
   private final CopyReports copyReports;
@@ -129,6 +133,7 @@ public final class ChangeWitnesses {
       mark.setSettings(settings);
     }
     mark.setChecksums(StatePart.computeChecksums(next, settings));
+    mark.addAllAncestors(listAncestors(history, earlierMarks));
     ChangeMark last = history.getLastChange();
     mark.setConfirmedNumber(
         Math.max(last.getConfirmedNumber(), hasNotice ? 0 : last.getLostNumber()));
@@ -139,6 +144,23 @@ public final class ChangeWitnesses {
         .addAllChangeMarks(losses)
         .addChangeMarks(mark)
         .setOutdated(hasNotice && (history.outdated() || !stoppingLosses.isEmpty()));
+  }
+
+  private List<ChangeMark> listAncestors(ChangeHistory history, List<ChangeMark> earlierMarks) {
+    Set<Long> leadershipIds = new HashSet<>(Set.of(leadershipId));
+    // The log also has the marks of release 0.5.0, which name no ancestors.
+    return Stream.concat(
+            history.marksByLeadership().sequencedValues().reversed().stream()
+                .limit(MAX_ANCESTOR_COUNT),
+            earlierMarks.stream()
+                .flatMap(earlier ->
+                    Stream.concat(Stream.of(earlier), earlier.getAncestorsList().stream())))
+        .sorted(ChangeMarks.BY_NUMBER.reversed())
+        .filter(
+            ancestor -> ancestor.getNumber() > 0 && leadershipIds.add(ancestor.getLeadershipId()))
+        .limit(MAX_ANCESTOR_COUNT)
+        .map(ChangeMarks::getId)
+        .toList();
   }
 
   /** Lets {@link LossAcceptance} compare the state with the latest lost one of each known fork. */
@@ -157,7 +179,7 @@ public final class ChangeWitnesses {
       List<ChangeMark> lostMarks =
           Stream.concat(streamComparedMarks(history), losses.stream()).toList();
       lostMarks.stream()
-          .filter(lost -> lostMarks.stream().anyMatch(other -> isLaterFork(lost, other)))
+          .filter(lost -> lostMarks.stream().noneMatch(other -> isSuccessor(other, lost)))
           .flatMap(ChangeWitnesses::streamChecksums)
           .forEach(checksums::add);
     }
@@ -177,14 +199,14 @@ public final class ChangeWitnesses {
                 && last.getLostChecksumsList().contains(logged.getChecksums()));
   }
 
-  /** A successor knows each loss that {@code mark} knows, so {@code other} cannot be one. */
-  private static boolean isLaterFork(ChangeMark mark, ChangeMark other) {
-    return mark.getNumber() <= other.getNumber()
-        && getKnownLossNumber(mark) > getKnownLossNumber(other);
-  }
-
-  private static long getKnownLossNumber(ChangeMark mark) {
-    return Math.max(mark.getLostNumber(), mark.getConfirmedNumber());
+  /** Numbers alone do not tell, because a fork that began at an empty disk reuses them. */
+  private static boolean isSuccessor(ChangeMark later, ChangeMark mark) {
+    return later.getNumber() > mark.getNumber()
+        && (!later.hasChecksums()
+            || Stream.concat(Stream.of(later), later.getAncestorsList().stream())
+                .anyMatch(ancestor ->
+                    ancestor.getLeadershipId() == mark.getLeadershipId()
+                        && ancestor.getNumber() >= mark.getNumber()));
   }
 
   /** Without such a statement, a replaced machine that returns passes for a site's last copy. */
