@@ -84,6 +84,35 @@ public final class ScopeCodec {
         });
   }
 
+  /** A scope's mapping before its decoding. Scopes with equal {@code bytes} share the result. */
+  public record EncodedMapping(ByteString bytes, int itemCount) {}
+
+  /** Reads only the size of the mapping, which is 0 without one. Throws as {@link #decode} does. */
+  public static EncodedMapping peekMapping(ByteString scope) {
+    ByteString mapping =
+        scope.isEmpty()
+            ? scope
+            : VectorCodec.readBytes(
+                scope,
+                input -> {
+                  PredicateCodec.readPredicate(input);
+                  readStrings(input);
+                  return input.isAtEnd() ? ByteString.EMPTY : input.readBytes();
+                });
+    if (mapping.isEmpty()) {
+      return new EncodedMapping(mapping, 0);
+    }
+    try (InputStream stream = new InflaterInputStream(mapping.newInput())) {
+      CodedInputStream input = CodedInputStream.newInstance(stream);
+      for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
+        input.skipRawBytes(input.readUInt32());
+      }
+      return new EncodedMapping(mapping, input.readUInt32());
+    } catch (IOException e) {
+      throw new IllegalArgumentException("the mapping of a scope is malformed", e);
+    }
+  }
+
   /**
    * Lists the distinct values, the items in order without the prefix that each shares with its
    * predecessor, and the index of each item's value. That takes one to three bytes for an item.

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,24 @@ public final class MemoryAccount {
   /** Returns the capacity that the other budgets leave to {@code budget}; may be negative. */
   public synchronized long getFreeBytesWithout(Budget budget) {
     return capacityBytes - totalBytes + budget.usedBytes;
+  }
+
+  /** Waits until the total is within the capacity. Returns false at the timeout. */
+  public boolean awaitCapacity(Duration timeout) throws InterruptedException {
+    return waitUntil(() -> totalBytes <= capacityBytes, timeout);
+  }
+
+  private synchronized boolean waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long endNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      long remainingNanos = endNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    }
+    return true;
   }
 
   /** Bytes that are charged to a budget until the first call of {@link #close}. */
@@ -83,17 +102,7 @@ public final class MemoryAccount {
 
     /** Waits until {@code change} fits. Smaller ones overtake it. Returns false at the timeout. */
     public boolean tryAddBytes(long change, Duration timeout) throws InterruptedException {
-      long endNanos = System.nanoTime() + timeout.toNanos();
-      synchronized (MemoryAccount.this) {
-        while (!tryAddBytes(change)) {
-          long remainingNanos = endNanos - System.nanoTime();
-          if (remainingNanos <= 0) {
-            return false;
-          }
-          TimeUnit.NANOSECONDS.timedWait(MemoryAccount.this, remainingNanos);
-        }
-        return true;
-      }
+      return waitUntil(() -> tryAddBytes(change), timeout);
     }
 
     /** Adds {@code change}, which may be negative, if it fits. */
@@ -119,6 +128,12 @@ public final class MemoryAccount {
         }
         allocationsByKey.put(key, new Allocation(held.byteCount(), held.holderCount() + 1));
         return new Holder(key);
+      }
+    }
+
+    public boolean hasReservation(Object key) {
+      synchronized (MemoryAccount.this) {
+        return allocationsByKey.containsKey(key);
       }
     }
 

@@ -15,8 +15,6 @@ record PackingBudget(long maxHeapBytes) {
   /** Fewer rows are stored at once, and then keep no plan reachable. */
   private static final int MIN_ROW_COUNT = 2 * RowBlock.MAX_ROW_COUNT;
 
-  private static final int PLAN_BYTES_PER_ITEMSET = 22;
-
   /** With larger differences, a snapshot becomes the base of later ones. */
   private static final int MAX_MEAN_BITS = 7;
 
@@ -81,7 +79,7 @@ record PackingBudget(long maxHeapBytes) {
     List<Plan> trees = new ArrayList<>();
     for (Plan version : versions) {
       boolean isShared = trees.stream().anyMatch(version::sharesNodesWith);
-      byteCount += (long) version.size() * (isShared ? 1 : PLAN_BYTES_PER_ITEMSET);
+      byteCount += (long) version.size() * (isShared ? 1 : Plan.BYTES_PER_ITEMSET);
       if (!isShared) {
         trees.add(version);
       }

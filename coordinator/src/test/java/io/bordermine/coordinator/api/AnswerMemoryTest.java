@@ -12,6 +12,7 @@ import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.result.CountSnapshot;
+import io.bordermine.runtime.MemoryAccount;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.lang.ref.WeakReference;
@@ -147,6 +148,25 @@ class AnswerMemoryTest {
     api.onSubmit = listener -> listener.onAnswer(createAnswer(3 * LARGE_ROW_COUNT, true));
     JsonNode line = parseLines(api.sendRequest("POST", "/v1/comparisons", COMPARISON)).getLast();
     assertEquals("RESULT_TOO_LARGE", line.at("/error/code").asString(), line::toString);
+  }
+
+  @Test
+  void valuesThatExceedTheHeapAreTooLarge() throws Exception {
+    String path = api.createResult(createAnswer(LARGE_ROW_COUNT, true));
+    var response = api.sendGet(path + "?format=csv&values=true");
+    assertTrue(response.body().contains("RESULT_TOO_LARGE"), response::body);
+  }
+
+  @Test
+  void tableAboveItsBudgetWaitsForTheAccount() throws Exception {
+    api.onSubmit = listener -> listener.onAnswer(createAnswer(LARGE_ROW_COUNT, true));
+    MemoryAccount account = api.getMemoryAccount();
+    MemoryAccount.Budget tiers = account.createBudget(0);
+    tiers.setUsedBytes(account.getCapacityBytes() - (8 << 20));
+    JsonNode line = parseLines(api.sendRequest("POST", "/v1/comparisons", COMPARISON)).getLast();
+    assertEquals("OVERLOADED", line.at("/error/code").asString(), line::toString);
+    tiers.setUsedBytes(0);
+    assertComparisonIsExact();
   }
 
   private void assertComparisonIsExact() throws Exception {

@@ -24,6 +24,9 @@ import java.util.Optional;
  * #computeExcess excess}.
  */
 public final class Plan {
+  /** The heap of a plan that shares no nodes with another. */
+  public static final int BYTES_PER_ITEMSET = 22;
+
   public static final int ROOT = 0;
   public static final int ABSENT = -1;
 

@@ -19,6 +19,8 @@ public record PlanScope(
     @Nullable ItemMapping mapping,
     List<String> requiredItems,
     List<ItemGroup> requiredGroups) {
+  private static final int BYTES_PER_ENTRY = 48;
+
   public static final PlanScope ALL = new PlanScope(BasketPredicate.ALL, null);
 
   public PlanScope {
@@ -36,6 +38,13 @@ public record PlanScope(
 
   public PlanScope(BasketPredicate predicate, @Nullable ItemMapping mapping) {
     this(predicate, mapping, List.of(), List.of());
+  }
+
+  /** Estimates the heap of the entries of its mapping and its groups, without their strings. */
+  public long estimateEntryBytes() {
+    return BYTES_PER_ENTRY
+        * ((mapping == null ? 0 : mapping.getValuesByItem().size())
+            + requiredGroups.stream().mapToLong(group -> group.items().size()).sum());
   }
 
   /** Returns whether only the values of the mapping remain, which are few and dense. */

@@ -6,6 +6,7 @@ import io.bordermine.protocol.Uplink;
 import io.bordermine.protocol.wire.CopyStatus;
 import io.bordermine.protocol.wire.DownstreamMessage;
 import io.bordermine.protocol.wire.Heartbeat;
+import io.bordermine.protocol.wire.LookupTask;
 import io.bordermine.protocol.wire.Position;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
@@ -222,6 +223,12 @@ public final class BorderService {
           && (range.getTo().getSequence() <= range.getFrom().getSequence()
               || polls.getHoldTime().isPositive())) {
         polls.addPoll(link, request);
+      } else if (request.hasLookup()) {
+        // The tracker keeps the request, whose parsed itemsets are large.
+        requests.startRequest(
+            link,
+            request.toBuilder().setLookup(LookupTask.getDefaultInstance()).build(),
+            job -> runner.submitLookup(request.getLookup(), range, job));
       } else {
         requests.startRequest(link, request, job -> runner.runTask(request, range, job));
       }

@@ -1,6 +1,7 @@
 package io.bordermine.site.border;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.SparseVector;
 import io.bordermine.counting.ScanContext;
@@ -16,6 +17,8 @@ import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
 import io.bordermine.protocol.wire.Request;
 import io.bordermine.protocol.wire.SiteRange;
+import io.bordermine.runtime.EventLoop;
+import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.runtime.NodeRuntime;
 import io.bordermine.site.CommittedLog;
 import io.bordermine.site.border.baskets.TagCounter;
@@ -30,6 +33,7 @@ import io.bordermine.site.border.plans.PlanRegistry;
 import io.bordermine.site.border.resources.BorderMetrics;
 import io.bordermine.site.border.resources.BorderTuning;
 import io.bordermine.site.border.resources.Job;
+import io.bordermine.site.border.resources.LookupQueue;
 import io.bordermine.site.border.resources.ProcessMemory;
 import io.bordermine.site.border.resources.RefusalException;
 import io.bordermine.site.border.resources.ScopeFilters;
@@ -51,6 +55,8 @@ final class TaskRunner {
   private final PlanOperations operations;
   private final ProcessMemory memory;
   private final Lookups lookups;
+  private final LookupQueue lookupQueue;
+  private final EventLoop loop;
   private final ScopeFilters filters;
   private final Forecasts forecasts;
   private final BorderTuning tuning;
@@ -73,6 +79,8 @@ final class TaskRunner {
     registry = new PlanRegistry(copy, chainRequester);
     operations = new PlanOperations(copy, registry);
     maintenance = new PlanMaintenance(copy, registry, operations);
+    lookupQueue = shared.lookups;
+    loop = runtime.loop();
     filters = shared.filters;
     tuning = shared.tuning;
     memory = shared.memory;
@@ -81,7 +89,9 @@ final class TaskRunner {
     startMillis = runtime.loop().currentTimeMillis();
   }
 
-  /** Starts any task but a probe, on the event loop. The log must contain {@code range}. */
+  /**
+   * Starts any task but a probe or a lookup, on the event loop. The log must contain {@code range}.
+   */
   CompletableFuture<Reply.Builder> runTask(Request request, SiteRange range, Job job) {
     return switch (request.getTaskCase()) {
       case ADVANCE -> advancePlan(request, range, job);
@@ -99,7 +109,6 @@ final class TaskRunner {
                   registry
                       .fetchPlan(slot)
                       .thenCompose(plan -> forecasts.createForecast(slot, plan, range, job)));
-      case LOOKUP -> runLookup(request.getLookup(), range, job);
       case DATE_COUNT -> {
         DateCountTask task = request.getDateCount();
         yield task.getTagNamesCount() > 0
@@ -112,6 +121,32 @@ final class TaskRunner {
               new RefusalException(
                   RefusalReason.UNAVAILABLE, "unsupported task " + request.getTaskCase()));
     };
+  }
+
+  /** Starts a lookup once its memory is reserved. Until then it is kept only in encoded form. */
+  CompletableFuture<Reply.Builder> submitLookup(LookupTask task, SiteRange range, Job job) {
+    CompletableFuture<MemoryAccount.Reservation> grant =
+        CompletableFuture.completedFuture(task).thenCompose(lookupQueue::reserveMemory);
+    CompletableFuture<LookupTask> admitted;
+    if (grant.isDone()) {
+      admitted = grant.thenApply(_ -> task);
+    } else {
+      ByteString encoded = task.toByteString();
+      admitted = grant.thenApplyAsync(_ -> parseLookup(encoded), loop);
+    }
+    return admitted
+        .thenCompose(parsed -> runLookup(parsed, range, job))
+        .whenComplete((_, _) -> {
+          var _ = grant.thenAccept(MemoryAccount.Reservation::close);
+        });
+  }
+
+  private static LookupTask parseLookup(ByteString encoded) {
+    try {
+      return LookupTask.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("cannot parse a lookup that this process has encoded", e);
+    }
   }
 
   private CompletableFuture<Reply.Builder> runLookup(LookupTask task, SiteRange range, Job job) {

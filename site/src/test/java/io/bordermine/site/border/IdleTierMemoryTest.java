@@ -12,6 +12,9 @@ import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.counting.ItemDictionary;
+import io.bordermine.protocol.ScopeCodec;
+import io.bordermine.protocol.wire.ItemNames;
+import io.bordermine.protocol.wire.LookupTask;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.UpstreamMessage;
 import io.bordermine.site.border.resources.BorderTuning;
@@ -165,6 +168,47 @@ class IdleTierMemoryTest {
     assertThrows(RefusalException.class, () -> memory.checkPlanSize(1_000_000));
     listScopedTiers(plans, Duration.ofSeconds(1));
     assertEquals(0, getCountBytes());
+  }
+
+  private static PlanScope createMappedScope(int itemCount, String value) {
+    var mapping =
+        new ItemMapping(ITEMS.stream().limit(itemCount).collect(toMap(item -> item, _ -> value)));
+    return new PlanScope(LocalDate.EPOCH, LocalDate.MAX, mapping, List.of());
+  }
+
+  @Test
+  void planWhoseMappingDoesNotFitIsRefused() {
+    insertPairs();
+    var delta =
+        new PlanDelta(
+            0.1, List.of(), new long[0], new int[0], 1, 0, createMappedScope(50_000, "a"));
+    copy.assertRefusal(
+        RefusalReason.TOO_MANY_CANDIDATES,
+        copy.createExpansion(copy.extendPlan(Plan.EMPTY, delta), copy.log.getHead()));
+    assertEquals(0, memory.getTierBytes());
+  }
+
+  /** Each mapping takes 0.5 MB, and 1 MB while it is decoded. */
+  @Test
+  void lookupsWithLargeMappingsRunOneAtATime() {
+    insertPairs();
+    copy.holdScans();
+    for (int index = 0; index < 8; index++) {
+      String value = "v" + index;
+      copy.sendRequest(
+          copy.createRequest(copy.log.getHead(), copy.log.getHead())
+              .setLookup(
+                  LookupTask.newBuilder()
+                      .setScope(ScopeCodec.encode(createMappedScope(5000, value)))
+                      .addItemsets(ItemNames.newBuilder().addNames(value))));
+    }
+    copy.simulation.runFor(Duration.ofSeconds(1));
+    assertEquals(1_300_000, (double) memory.getAccount().getTotalBytes(), 300_000);
+    copy.releaseScans();
+    copy.simulation.waitUntil(() -> copy.outcomes.size() == 8, TestCoordinator.TIMEOUT);
+    copy.outcomes.forEach(outcome ->
+        assertEquals(List.of(2L), outcome.getReply().getRanges(0).getLookupCountsList()));
+    assertEquals(550_000, (double) memory.getAccount().getTotalBytes(), 100_000);
   }
 
   @Test

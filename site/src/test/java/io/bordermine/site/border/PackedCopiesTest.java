@@ -142,7 +142,7 @@ class PackedCopiesTest {
       keptBytes += isKept ? 8_000_000 : 0;
     }
     assertEquals(16_000_000, keptBytes);
-    assertEquals(keptBytes, memory.getAccount().getTotalBytes() - memory.getTierBytes(), 100_000.0);
+    assertEquals(16, (memory.getAccount().getTotalBytes() - memory.getTierBytes()) / 1_000_000);
   }
 
   @Test

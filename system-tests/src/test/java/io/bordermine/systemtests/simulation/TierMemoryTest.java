@@ -227,6 +227,19 @@ class TierMemoryTest extends SimulatedClusterTest {
   }
 
   @Test
+  void requestThatOverfillsTheAccountEvictsAnIdleTier() {
+    startSites(2, 16 << 20, "1000x tea / 50x " + createBundle(15));
+    assertEquals(EXACT, awaitOutcome(sendQuery(80, Set.of())));
+    runSeconds(6);
+    fillAccount(0);
+    runSeconds(2);
+    assertTrue(countTrackedItemsets() >= 1 << 15);
+    fillAccount(-1);
+    runSeconds(2);
+    assertTrue(countTrackedItemsets() < 1000);
+  }
+
+  @Test
   void followerChargesItsTiers() {
     startCluster(Shape.createFlat(1).withThreeCoordinators());
     client.insertBatch(0, "50x " + createBundle(12));

@@ -27,6 +27,7 @@ public final class RequestMemory {
   private final long maxBytes;
   private long byteCount;
   private long documentBytes;
+  private long rowBytes;
 
   private RequestMemory(ResourceLimit.@Nullable Reservation reservation, long maxBytes) {
     this.reservation = reservation;
@@ -70,6 +71,12 @@ public final class RequestMemory {
     documentBytes = neededBytes;
   }
 
+  /** Reserves the heap for the extra measures of rows. A request computes one set at a time. */
+  public void reserveRows(long neededBytes) {
+    rowBytes = Math.max(rowBytes, neededBytes);
+    addBytes(0);
+  }
+
   /**
    * Releases the parsed body of a watch, except for {@code retainedBytes}. Fails with {@code
    * OVERLOADED} if the client's watches would hold more than half of the limit.
@@ -88,7 +95,9 @@ public final class RequestMemory {
   public void addBytes(long change) {
     byteCount += change;
     if (reservation != null) {
-      reservation.resize(byteCount <= UNRESERVED_BYTES ? 0 : Math.min(byteCount, maxBytes));
+      // The sizes of parameters and documents have limits, and their estimates are far too high.
+      long neededBytes = Math.min(byteCount, maxBytes) + rowBytes;
+      reservation.resizeWithExcess(neededBytes <= UNRESERVED_BYTES ? 0 : neededBytes, maxBytes);
     }
   }
 

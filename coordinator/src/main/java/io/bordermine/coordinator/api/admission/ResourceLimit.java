@@ -1,5 +1,7 @@
 package io.bordermine.coordinator.api.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.runtime.MemoryAccount;
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResourceLimit {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A tier can be evicted 5 s after its last query, such as that of the waiting request. */
+  private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(8);
+
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
   private static final long STALL_CHECK_INTERVAL_MILLIS = 50;
 
@@ -37,7 +43,7 @@ public final class ResourceLimit {
 
   private final long capacity;
   private final String unit;
-  private final MemoryAccount.@Nullable Budget memory;
+  private final @Nullable Memory memory;
   private final Set<Reservation> holders = new HashSet<>();
   private final Map<String, Long> usedByClient = new HashMap<>();
 
@@ -46,6 +52,10 @@ public final class ResourceLimit {
 
   private long used;
   private long nextStallCheckNanos = System.nanoTime();
+
+  /** {@code excess} has what requests take beyond their shares of {@code budget}. */
+  private record Memory(
+      MemoryAccount account, MemoryAccount.Budget budget, MemoryAccount.Budget excess) {}
 
   private record Waiter(Reservation reservation, long amount, CountDownLatch granted) {}
 
@@ -59,7 +69,11 @@ public final class ResourceLimit {
   public ResourceLimit(long capacity, String unit, MemoryAccount account) {
     this.capacity = capacity;
     this.unit = unit;
-    memory = account.createBudget(capacity + capacity / RESERVE_DIVISOR);
+    memory =
+        new Memory(
+            account,
+            account.createBudget(capacity + capacity / RESERVE_DIVISOR),
+            account.createBudget(0));
   }
 
   public long getCapacity() {
@@ -132,6 +146,7 @@ public final class ResourceLimit {
   public final class Reservation implements AutoCloseable {
     private final ClientConnection connection;
     private long amount;
+    private long excessBytes;
     private boolean aborted;
     private boolean indefinite;
     private boolean lacksMemory;
@@ -158,6 +173,41 @@ public final class ResourceLimit {
         waiters.add(waiter);
       }
       awaitGrant(waiter);
+    }
+
+    /**
+     * Takes up to {@code maxShare} bytes from the limit, and the rest from the account. For those
+     * it waits until the leader has evicted enough idle tiers.
+     */
+    public void resizeWithExcess(long byteCount, long maxShare) {
+      MemoryAccount account = requireNonNull(memory).account;
+      // The rest is for what no eviction frees.
+      long maxBytes = account.getCapacityBytes() / 8 * 7;
+      if (byteCount > Math.max(maxShare, maxBytes)) {
+        throw new BordermineException(
+            ErrorCode.RESULT_TOO_LARGE,
+            "the request needs about %d MiB of heap for its rows, and the coordinator has %d MiB; raise the threshold, request fewer rows, or give the coordinators more heap"
+                .formatted(byteCount >> 20, maxBytes >> 20));
+      }
+      resize(Math.min(byteCount, maxShare));
+      long addedBytes = byteCount - amount - excessBytes;
+      memory.excess.addUsedBytes(addedBytes);
+      excessBytes += addedBytes;
+      if (addedBytes > 0 && !awaitCapacity(account)) {
+        throw new BordermineException(
+            ErrorCode.OVERLOADED,
+            "the request needs about %d MiB of heap for its rows, which other queries and their results use; retry later, or request fewer rows"
+                .formatted(byteCount >> 20));
+      }
+    }
+
+    private static boolean awaitCapacity(MemoryAccount account) {
+      try {
+        return account.awaitCapacity(EVICTION_TIMEOUT);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
     }
 
     /**
@@ -219,7 +269,7 @@ public final class ResourceLimit {
       long share = usedByClient.getOrDefault(connection.getClientId(), 0L) + change;
       long reserve = share <= capacity / SMALL_SHARE_DIVISOR ? capacity / RESERVE_DIVISOR : 0;
       boolean fitsCapacity = change <= 0 || used + change <= capacity + reserve;
-      lacksMemory = fitsCapacity && memory != null && !memory.tryAddBytes(change);
+      lacksMemory = fitsCapacity && memory != null && !memory.budget.tryAddBytes(change);
       if (!fitsCapacity || lacksMemory) {
         return false;
       }
@@ -237,6 +287,10 @@ public final class ResourceLimit {
     @Override
     public void close() {
       resize(0);
+      if (memory != null) {
+        memory.excess.addUsedBytes(-excessBytes);
+        excessBytes = 0;
+      }
     }
   }
 }

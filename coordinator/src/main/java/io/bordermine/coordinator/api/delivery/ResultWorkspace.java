@@ -14,8 +14,6 @@ import io.bordermine.coordinator.results.ResultView;
 import io.bordermine.coordinator.results.SharedNdjsonWriter;
 import io.bordermine.coordinator.results.SharedTreeWriter;
 import io.bordermine.coordinator.results.TreeOptions;
-import io.bordermine.core.BordermineException;
-import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Validation;
 import io.bordermine.core.analysis.FrequentItemsets;
@@ -82,10 +80,6 @@ public final class ResultWorkspace {
 
   private final ResourceLimit tableMemory;
   private final ResourceLimit ruleMemory;
-  private final MemoryAccount account;
-
-  /** What a table that is analyzed alone takes beyond {@link #tableMemory}. */
-  private final MemoryAccount.Budget excessMemory;
 
   private final Cache<Result, FrequentItemsets> tables;
   private final Cache<OrderKey, SortedRows> orders;
@@ -99,8 +93,6 @@ public final class ResultWorkspace {
   public ResultWorkspace(long memoryBytes, MemoryAccount account) {
     tableMemory = new ResourceLimit(memoryBytes / 10 * 4, "bytes for filtered itemsets", account);
     ruleMemory = new ResourceLimit(memoryBytes / 10 * 3, "bytes for rules", account);
-    this.account = account;
-    excessMemory = account.createBudget(0);
     tables =
         createCache(
             memoryBytes / 12,
@@ -172,7 +164,6 @@ public final class ResultWorkspace {
     private final ClientConnection connection;
     private final ResourceLimit.Reservation tableBytes;
     private final ResourceLimit.Reservation ruleBytes;
-    private MemoryAccount.Reservation excessBytes = () -> {};
 
     private Session(ClientConnection connection) {
       this.connection = connection;
@@ -448,23 +439,13 @@ public final class ResultWorkspace {
       reserveBytes(byteCount + Math.min(byteCount, MAX_PARQUET_BUFFER_BYTES));
     }
 
-    /** A table above the budget is analyzed alone, unless it exceeds the whole account. */
+    /** A table above the budget is analyzed alone. */
     private void reserveBytes(long byteCount) {
-      if (byteCount > account.getCapacityBytes()) {
-        throw new BordermineException(
-            ErrorCode.RESULT_TOO_LARGE,
-            "the request needs about %d MiB of heap for its rows, and the coordinator has %d MiB; raise the threshold, or give the coordinators more heap"
-                .formatted(byteCount >> 20, account.getCapacityBytes() >> 20));
-      }
-      long limitedBytes = Math.min(byteCount, tableMemory.getCapacity());
-      tableBytes.resize(limitedBytes);
-      excessBytes.close();
-      excessBytes = excessMemory.reserveBytes(this, byteCount - limitedBytes);
+      tableBytes.resizeWithExcess(byteCount, tableMemory.getCapacity());
     }
 
     @Override
     public void close() {
-      excessBytes.close();
       tableBytes.close();
       ruleBytes.close();
     }

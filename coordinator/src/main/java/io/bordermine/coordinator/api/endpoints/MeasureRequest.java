@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.api.endpoints;
 
 import io.bordermine.coordinator.api.admission.ClientConnection;
+import io.bordermine.coordinator.api.admission.RequestMemory;
 import io.bordermine.coordinator.api.delivery.PageRequest;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
 import io.bordermine.coordinator.results.Result;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The extra measures that one request asks of a result, and where they come from. */
-record MeasureRequest(ExtraMeasures measures, MeasureSource source) {
+record MeasureRequest(ExtraMeasures measures, MeasureSource source, RequestMemory memory) {
   /** Fails unless the client may have {@code measures} of the result of {@code lease}. */
   static MeasureRequest create(
       ApiServices services,
@@ -34,7 +35,7 @@ record MeasureRequest(ExtraMeasures measures, MeasureSource source) {
       Duration timeout,
       Supplier<SavedMeasures> saved) {
     if (measures.isEmpty()) {
-      return new MeasureRequest(measures, SavedMeasures.NONE);
+      return new MeasureRequest(measures, SavedMeasures.NONE, RequestMemory.of(context));
     }
     Validation.checkArgument(
         lease.getResult().base() == null
@@ -54,7 +55,8 @@ record MeasureRequest(ExtraMeasures measures, MeasureSource source) {
                 lease,
                 baskets,
                 timeout,
-                ClientConnection.of(context)::checkConnected));
+                ClientConnection.of(context)::checkConnected),
+        RequestMemory.of(context));
   }
 
   static void checkComplete(List<String> uncountedSites) {
@@ -99,6 +101,7 @@ record MeasureRequest(ExtraMeasures measures, MeasureSource source) {
                 request.catalog()));
     measures.checkItemsetCount(page.matchCount());
     ItemsetTable table = page.blocks().iterator().next();
+    memory.reserveRows(SiteMeasures.BYTES_PER_ROW * table.getRowCount());
     ItemsetValues values = source.sumValues(table.listItemsets());
     table = sorts ? values.sortPage(table, measures, request.offset(), request.limit()) : table;
     return new ValuedPage(

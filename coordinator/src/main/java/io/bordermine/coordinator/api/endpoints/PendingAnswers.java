@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.api.endpoints;
 
 import io.bordermine.coordinator.Answer;
+import io.bordermine.core.plan.Plan;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.runtime.MemoryAccount;
 import java.util.LinkedHashMap;
@@ -21,12 +22,24 @@ public final class PendingAnswers {
 
   synchronized void reserveAnswer(AnswerQueue queue, Answer answer) {
     CountSnapshot snapshot = answer.listing().snapshot();
-    MemoryAccount.Reservation reservation;
-    while ((reservation = memory.tryReserveBytes(snapshot, snapshot.getByteCount())) == null
-        && dropOldestAnswer(queue.requestThread)) {}
+    MemoryAccount.Reservation counts = reserveBytes(queue, snapshot, snapshot.getByteCount());
+    // The answer keeps its plan even after the tier has been discarded.
+    Plan plan = snapshot.getPlan();
+    MemoryAccount.Reservation tree =
+        reserveBytes(queue, plan, (long) Plan.BYTES_PER_ITEMSET * plan.size());
     reservations.put(
         queue,
-        reservation != null ? reservation : memory.reserveBytes(snapshot, snapshot.getByteCount()));
+        () -> {
+          counts.close();
+          tree.close();
+        });
+  }
+
+  private MemoryAccount.Reservation reserveBytes(AnswerQueue queue, Object key, long byteCount) {
+    MemoryAccount.Reservation reservation;
+    while ((reservation = memory.tryReserveBytes(key, byteCount)) == null
+        && dropOldestAnswer(queue.requestThread)) {}
+    return reservation != null ? reservation : memory.reserveBytes(key, byteCount);
   }
 
   /** The two answers of one comparison do not displace each other, or no repeat would succeed. */

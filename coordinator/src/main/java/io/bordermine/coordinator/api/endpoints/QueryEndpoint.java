@@ -6,6 +6,7 @@ import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.Progress;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.admission.ClientConnection;
+import io.bordermine.coordinator.api.admission.RequestMemory;
 import io.bordermine.coordinator.api.delivery.ResultWorkspace;
 import io.bordermine.coordinator.api.disclosure.AuditLog;
 import io.bordermine.coordinator.api.disclosure.Permit;
@@ -476,7 +477,10 @@ public final class QueryEndpoint {
               request.timeout(),
               stream::keepAlive);
       MeasureRequest.ValuedPage page =
-          new MeasureRequest(new ExtraMeasures(true, false, null, SortOrder.DESC), source)
+          new MeasureRequest(
+                  new ExtraMeasures(true, false, null, SortOrder.DESC),
+                  source,
+                  RequestMemory.of(context))
               .readPage(session, lease.getResult(), request.inlinePage());
       List<String> uncountedSites = page.values().uncountedSites();
       if (lease.getResult().rows().exact()

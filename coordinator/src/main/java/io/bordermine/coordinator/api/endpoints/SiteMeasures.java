@@ -87,7 +87,7 @@ record SiteMeasures(
 
   /** Returns at least one chunk. */
   private List<List<List<String>>> splitChunks(List<List<String>> itemsets, int size) {
-    RequestMemory.of(context).addBytes(BYTES_PER_ROW * itemsets.size());
+    RequestMemory.of(context).reserveRows(BYTES_PER_ROW * itemsets.size());
     return itemsets.isEmpty()
         ? List.of(List.of())
         : itemsets.stream().gather(Gatherers.windowFixed(size)).toList();

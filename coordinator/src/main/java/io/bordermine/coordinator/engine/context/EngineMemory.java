@@ -7,10 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's part of the process's account: its tiers, predictions and decoded vectors. */
 public final class EngineMemory {
+  /** A plan needs a grant from the memory for counts divided by this. */
+  private static final int UNGRANTED_DIVISOR = 32;
+
   private final MemoryAccount account;
   private final EngineTuning tuning;
   private final MemoryAccount.Budget tierMemory;
-  private final MemoryAccount.Budget decodingMemory;
+  private final MemoryAccount.Budget taskMemory;
   private final MemoryAccount.Budget predictionMemory;
 
   // Each has its own share of the free bytes, so no tier waits for a much larger one.
@@ -22,7 +25,7 @@ public final class EngineMemory {
     this.account = account;
     this.tuning = tuning;
     tierMemory = account.createBudget(tuning.memoryBytes());
-    decodingMemory = account.createBudget(tuning.memoryBytes());
+    taskMemory = account.createBudget(tuning.memoryBytes());
     predictionMemory = account.createBudget(tuning.memoryBytes());
   }
 
@@ -31,9 +34,16 @@ public final class EngineMemory {
     tierMemory.setUsedBytes(byteCount);
   }
 
-  /** Returns by how much the tiers may grow. Decoding is left out, because it yields to them. */
+  /** Returns by how much the tiers may grow. Tasks are left out, because they yield to them. */
   public long getFreeBytes() {
-    return account.getFreeBytesWithout(decodingMemory);
+    return account.getFreeBytesWithout(taskMemory);
+  }
+
+  /** Returns the plan size up to which a step needs no grant, so that small queries go on. */
+  public int getMaxUngrantedSize(int bytesPerItemset) {
+    return (int)
+        Math.min(
+            tuning.largePlanSize(), tuning.memoryBytes() / UNGRANTED_DIVISOR / bytesPerItemset);
   }
 
   /** Returns null if {@code byteCount} does not fit. A step then does without its prediction. */
@@ -44,22 +54,23 @@ public final class EngineMemory {
   }
 
   /**
-   * Starts {@code task}, which decodes a vector of a tier with {@code planSize} itemsets, once its
-   * {@code byteCount} fit or it is the only one of its size class. Any thread may call it.
+   * Starts {@code task}, which decodes a vector or predicts a step of {@code itemsetCount}
+   * itemsets, once its {@code byteCount} fit or it is the only one of its size class. The task must
+   * wait for no other. Any thread may call it.
    */
-  public <T> CompletableFuture<T> submitDecoding(
-      int planSize, long byteCount, Supplier<CompletableFuture<T>> task) {
+  public <T> CompletableFuture<T> submitTask(
+      int itemsetCount, long byteCount, Supplier<CompletableFuture<T>> task) {
     DecodingQueue queue =
-        planSize > tuning.getDeepPlanSize()
+        itemsetCount > tuning.getDeepPlanSize()
             ? deepQueue
-            : planSize > tuning.largePlanSize() ? largeQueue : smallQueue;
+            : itemsetCount > tuning.largePlanSize() ? largeQueue : smallQueue;
     return queue.submitTask(
         byteCount,
         () -> {
-          decodingMemory.addUsedBytes(byteCount);
+          taskMemory.addUsedBytes(byteCount);
           return CompletableFuture.completedFuture(task)
               .thenCompose(Supplier::get)
-              .whenComplete((_, _) -> decodingMemory.addUsedBytes(-byteCount));
+              .whenComplete((_, _) -> taskMemory.addUsedBytes(-byteCount));
         });
   }
 }

@@ -76,6 +76,9 @@ public record EngineTuning(
 
   /** Creates an account for the heap of which {@link #createForHeap} gives the tiers half. */
   public MemoryAccount createMemoryAccount() {
-    return new MemoryAccount(2 * memoryBytes);
+    // An eighth of a small heap does not cover the fixed objects and the collector's unused space.
+    long overheadBytes =
+        Math.clamp(memoryBytes - MIN_RESERVED_HEAP_BYTES, 0, MIN_RESERVED_HEAP_BYTES);
+    return new MemoryAccount(2 * memoryBytes - overheadBytes);
   }
 }

@@ -341,7 +341,7 @@ public final class TierCounts {
               sums ->
                   context
                       .memory()
-                      .submitDecoding(
+                      .submitTask(
                           planSize,
                           byteCount,
                           () ->
@@ -488,7 +488,7 @@ public final class TierCounts {
     long byteCount = estimateAdditionBytes(contribution) / 2;
     return decodedReports.containsKey(contribution.vector())
         ? decoder
-        : () -> context.memory().submitDecoding(planSize, byteCount, decoder);
+        : () -> context.memory().submitTask(planSize, byteCount, decoder);
   }
 
   private static long estimateAdditionBytes(Contribution contribution) {

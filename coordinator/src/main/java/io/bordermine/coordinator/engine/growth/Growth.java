@@ -326,6 +326,7 @@ public final class Growth {
     ItemTrend trend = outcome.statistics().trend();
     long maxPlanSize = StepPlanner.computeMaxPlanSize(context.settings());
     extendPlan(
+        step.polledBounds().length,
         () ->
             NewItemPrediction.extendStep(
                 snapshot,
@@ -381,9 +382,11 @@ public final class Growth {
       continueWith(
           template
               .get()
-              .thenApplyAsync(
-                  snapshot -> TemplatePrediction.predictPlan(snapshot, predicted, maxPlanSize),
-                  counts.getExecutor())
+              .thenCompose(snapshot ->
+                  submitPrediction(
+                      snapshot.getLayout().plan().size(),
+                      () -> TemplatePrediction.predictPlan(snapshot, predicted, maxPlanSize),
+                      counts.getExecutor()))
               // The template may have been discarded meanwhile.
               .exceptionally(_ -> Optional.empty()),
           result ->
@@ -422,17 +425,31 @@ public final class Growth {
   }
 
   private void takeStep(Supplier<PlanDelta> planner, float[] estimates) {
-    extendPlan(planner, (plan, _) -> startVersion(plan, estimates, Optional.empty()));
+    extendPlan(0, planner, (plan, _) -> startVersion(plan, estimates, Optional.empty()));
   }
 
-  private void extendPlan(Supplier<PlanDelta> planner, BiConsumer<SharedPlan, PlanDelta> action) {
+  /** Runs a prediction from {@code itemsetCount} itemsets once its working memory is free. */
+  private <T> CompletableFuture<T> submitPrediction(
+      int itemsetCount, Supplier<T> prediction, Executor executor) {
+    return itemsetCount == 0
+        ? CompletableFuture.supplyAsync(prediction, executor)
+        : context
+            .memory()
+            .submitTask(
+                itemsetCount,
+                (long) StepPlanner.BYTES_PER_ITEMSET * itemsetCount,
+                () -> CompletableFuture.supplyAsync(prediction, executor));
+  }
+
+  private void extendPlan(
+      int polledCount, Supplier<PlanDelta> planner, BiConsumer<SharedPlan, PlanDelta> action) {
     if (phase instanceof Predicting) {
       timer.endStage("sampling");
     }
     phase = new Planning();
     SharedPlan base = counts.getPlan();
     continueWith(
-        CompletableFuture.supplyAsync(planner, selectExecutor()),
+        submitPrediction(polledCount, planner, selectExecutor()),
         delta -> {
           Runnable extension =
               () ->
@@ -445,7 +462,7 @@ public final class Growth {
                       });
           int planSize =
               base.getPlan().size() + delta.itemNames().size() + delta.candidateKeys().length;
-          if (planSize > context.tuning().largePlanSize()) {
+          if (planSize > context.memory().getMaxUngrantedSize(StepPlanner.BYTES_PER_ITEMSET)) {
             phase = new Reserving(planSize, extension);
           } else {
             extension.run();
@@ -460,7 +477,7 @@ public final class Growth {
   }
 
   private void prepareStep(Supplier<PlanDelta> planner) {
-    extendPlan(planner, this::startPreparation);
+    extendPlan(0, planner, this::startPreparation);
   }
 
   private void startPreparation(SharedPlan plan, PlanDelta delta) {

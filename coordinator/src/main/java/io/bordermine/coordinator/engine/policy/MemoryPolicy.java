@@ -88,17 +88,7 @@ public record MemoryPolicy(
       TierView tier, int planSize, Predicate<TierView> isObsolete) {
     List<TierView> others = new ArrayList<>(tiers);
     others.removeIf(other -> other.id() == tier.id());
-    List<TierView> candidates =
-        others.stream()
-            .filter(other ->
-                !other.wasUsedWithin(EvictionPolicy.MIN_IDLE_TIME) || isObsolete.test(other))
-            .filter(other ->
-                other.getRole() == TierRole.SCOPED || getSize(other) > tuning.largePlanSize())
-            .sorted(
-                Comparator.comparing(TierView::getRole)
-                    .thenComparing(TierView::unusedTime)
-                    .reversed())
-            .toList();
+    List<TierView> candidates = listCandidates(others, isObsolete);
     List<TierView> victims = new ArrayList<>();
     int candidateIndex = 0;
     while (!fitsAtCoordinator(tier, planSize, others) || !fitsAtSites(tier, planSize, others)) {
@@ -113,6 +103,24 @@ public record MemoryPolicy(
       }
     }
     return Optional.of(victims);
+  }
+
+  /** Returns the tier to evict when the process's account exceeds its capacity. */
+  public Optional<TierView> findIdleTier() {
+    return listCandidates(tiers, _ -> false).stream()
+        .filter(tier -> !tier.hasIrreplaceableVector(tiers))
+        .findFirst();
+  }
+
+  private List<TierView> listCandidates(List<TierView> others, Predicate<TierView> isObsolete) {
+    return others.stream()
+        .filter(
+            other -> !other.wasUsedWithin(EvictionPolicy.MIN_IDLE_TIME) || isObsolete.test(other))
+        .filter(
+            other -> other.getRole() == TierRole.SCOPED || getSize(other) > tuning.largePlanSize())
+        .sorted(
+            Comparator.comparing(TierView::getRole).thenComparing(TierView::unusedTime).reversed())
+        .toList();
   }
 
   private int getSize(TierView tier) {

@@ -150,8 +150,9 @@ public record TierView(
   }
 
   public long getByteSize() {
-    return Math.max(
-        statistics == null ? 0 : statistics.byteSize(),
-        (long) size * StepPlanner.BYTES_PER_ITEMSET);
+    return space.scope().estimateEntryBytes()
+        + Math.max(
+            statistics == null ? 0 : statistics.byteSize(),
+            (long) size * StepPlanner.BYTES_PER_ITEMSET);
   }
 }

@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
  * an itemset is identified by the sum of its items' hashes. Samples may be added concurrently.
  */
 final class SampleSums {
+  static final long BYTES_PER_ENTRY = 2L * Long.BYTES;
+
   /** Itemsets are partitioned by hash, so that the sums of one partition fit in the cache. */
   private static final int PARTITION_BITS = 9;
 

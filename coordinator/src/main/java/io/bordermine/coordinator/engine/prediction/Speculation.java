@@ -56,7 +56,7 @@ public final class Speculation {
   private static final int BYTES_PER_SAMPLED_ITEMSET = 24;
 
   /** The same for decoding one sample, or for selecting and linking the predicted itemsets. */
-  private static final int BYTES_PER_PREDICTED_ITEMSET = 48;
+  private static final int BYTES_PER_PREDICTED_ITEMSET = 112;
 
   /** The estimates of a million itemsets are rarely further than this below their supports. */
   private static final double STANDARD_ERRORS = 5;
@@ -188,7 +188,7 @@ public final class Speculation {
   private boolean reserveSample(Reply reply) {
     int size = VectorCodec.readSize(reply.getCounts());
     long byteCount =
-        (long) BYTES_PER_SAMPLED_ITEMSET * size
+        SampleSums.BYTES_PER_ENTRY * size
             + (long) BYTES_PER_PREDICTED_ITEMSET * Math.max(0, size - largestSampleSize);
     largestSampleSize = Math.max(largestSampleSize, size);
     var reservation = isOutOfMemory ? null : context.memory().tryReservePrediction(byteCount);
@@ -268,6 +268,5 @@ public final class Speculation {
   public void cancel() {
     cancelled = true;
     round.cancel();
-    releaseMemory();
   }
 }

@@ -504,14 +504,10 @@ public sealed class QueryExecution extends Execution permits WatchExecution {
   private void awaitOrRefuse(AnswerBasis basis, Lag lag) {
     state = State.WAITING;
     if (query.refusesEarly()) {
-      BordermineException error =
-          ResultLimit.createError(
-              basis.minCount(),
-              ResultLimit.describeLimit(context.settings()),
-              List.of(),
-              context.settings());
+      String message =
+          "minCount " + basis.minCount() + " " + ResultLimit.describeLimit(context.settings());
       getRequest()
-          .fail(new BordermineException(error.getCode(), error.getMessage(), lag.listLateSites()));
+          .fail(new BordermineException(ErrorCode.RESULT_TOO_LARGE, message, lag.listLateSites()));
     }
   }
 

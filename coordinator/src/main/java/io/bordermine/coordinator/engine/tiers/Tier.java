@@ -55,6 +55,9 @@ public final class Tier implements PersistentTier {
   /** After background growth, the sites stay idle for this multiple of its duration. */
   private static final int BACKOFF_RATIO = 3;
 
+  /** A step that waits for its memory holds its keys, expansions and estimates. */
+  private static final int DELTA_BYTES_PER_ITEMSET = 16;
+
   private static final Duration RECENT_USE = Duration.ofSeconds(10);
 
   private final EngineContext context;
@@ -305,9 +308,12 @@ public final class Tier implements PersistentTier {
   /** Returns the heap that it has, or that its step in progress has been granted. */
   long getChargedBytes() {
     int planSize = Math.max(counts.getPlan().getVersion().size(), growth.getReservedSize());
-    return Math.max(
-        Math.max(counts.getSummedByteSize(), statistics == null ? 0 : statistics.byteSize()),
-        (long) StepPlanner.BYTES_PER_ITEMSET * planSize);
+    long deltaBytes = (long) DELTA_BYTES_PER_ITEMSET * growth.getRequestedSize().orElse(0);
+    return deltaBytes
+        + counts.getSpace().scope().estimateEntryBytes()
+        + Math.max(
+            Math.max(counts.getSummedByteSize(), statistics == null ? 0 : statistics.byteSize()),
+            (long) StepPlanner.BYTES_PER_ITEMSET * planSize);
   }
 
   /** Takes in the {@code changed} sites, and those whose contributions have changed. */

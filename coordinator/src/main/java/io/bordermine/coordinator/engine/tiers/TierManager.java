@@ -546,6 +546,12 @@ public final class TierManager {
             .toList();
     updateAbsentItemBounds();
     absentReports.removeUnusedReports();
+    if (context.memory().getFreeBytes() < 0) {
+      createMemoryPolicy()
+          .findIdleTier()
+          .ifPresent(view -> discardTier(getTier(view.id()), "requests need its memory"));
+      chargeTiers();
+    }
 
     // The next expiry is a day away, so its forecasts can wait for the refreshes of this one.
     Predicate<Site> isBusy =
@@ -659,8 +665,13 @@ public final class TierManager {
         sites.stream()
             .filter(site -> isSubset || site.isUnreachable())
             .allMatch(site -> vectors.isReadable(parent.getContribution(site).vector()));
+    // A fork takes its memory at once, while each step from the empty plan waits for its own.
+    int size = parent.getPlan().getVersion().size();
+    boolean fits =
+        size <= context.memory().getMaxUngrantedSize(StepPlanner.BYTES_PER_ITEMSET)
+            || (long) StepPlanner.BYTES_PER_ITEMSET * size <= context.memory().getFreeBytes();
     TierCounts counts;
-    if (!hasVectors) {
+    if (!hasVectors || !fits) {
       counts = createEmptyCounts(fork.space(), fork.support());
     } else {
       counts = isSubset ? parent.selectSites(fork.space(), sites) : parent.fork();

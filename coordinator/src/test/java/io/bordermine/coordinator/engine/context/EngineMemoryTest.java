@@ -17,9 +17,9 @@ class EngineMemoryTest {
   private final EngineMemory memory = new EngineMemory(account, EngineTuning.DEFAULT);
   private final List<CompletableFuture<Boolean>> startedTasks = new ArrayList<>();
 
-  private void submitDecoding(int planSize, long byteCount) {
+  private void submitTask(int planSize, long byteCount) {
     var _ =
-        memory.submitDecoding(
+        memory.submitTask(
             planSize,
             byteCount,
             () -> {
@@ -32,7 +32,7 @@ class EngineMemoryTest {
   void vectorsShareWhatTheTiersLeave() {
     memory.setTierBytes(300);
     for (int index = 0; index < 3; index++) {
-      submitDecoding(DEEP_SIZE, 100);
+      submitTask(DEEP_SIZE, 100);
     }
     assertEquals(2, startedTasks.size());
     assertEquals(500, account.getTotalBytes());
@@ -45,11 +45,11 @@ class EngineMemoryTest {
   @Test
   void smallerTiersDoNotWaitForADeepOneInAFullAccount() {
     memory.setTierBytes(700);
-    submitDecoding(DEEP_SIZE, 100);
-    submitDecoding(DEEP_SIZE, 100);
+    submitTask(DEEP_SIZE, 100);
+    submitTask(DEEP_SIZE, 100);
     assertEquals(1, startedTasks.size());
-    submitDecoding(1_000_000, 10);
-    submitDecoding(10_000, 1);
+    submitTask(1_000_000, 10);
+    submitTask(10_000, 1);
     assertEquals(3, startedTasks.size());
   }
 }

@@ -1,7 +1,6 @@
 package io.bordermine.site.border.resources;
 
 import io.bordermine.core.plan.Plan;
-import io.bordermine.counting.ScopeFilter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,6 +17,9 @@ public final class PlanCache {
   private final Map<Long, Reference> references = new HashMap<>();
   private final Function<Plan, PreparedPlan> preparer;
   private final ProcessMemory memory;
+
+  /** Equal mappings share their heap only if they are one object. */
+  private record MappingKey(int identityHash) {}
 
   PlanCache(ProcessMemory memory, Function<Plan, PreparedPlan> preparer) {
     this.memory = memory;
@@ -106,20 +108,27 @@ public final class PlanCache {
 
     /** Charges the plan, and keeps its item codes, until the last copy has released it. */
     private void retainPlan(PreparedPlan prepared) {
-      ScopeFilter filter = prepared.filter();
+      long mappingBytes = prepared.filter().estimateMappingBytes();
       long planBytes = prepared.estimateBytes();
-      byteCount = planBytes + filter.estimateMappingBytes();
+      byteCount = planBytes + mappingBytes;
       var planReservation = memory.planMemory.reserveBytes(this, planBytes);
-      var mappingReservation =
-          memory.planMemory.reserveBytes(
-              System.identityHashCode(prepared.plan().getScope().mapping()),
-              filter.estimateMappingBytes());
-      var _ =
-          released.thenRun(() -> {
+      var mappingKey =
+          new MappingKey(System.identityHashCode(prepared.plan().getScope().mapping()));
+      boolean isShared = memory.planMemory.hasReservation(mappingKey);
+      var mappingReservation = memory.planMemory.reserveBytes(mappingKey, mappingBytes);
+      Runnable release =
+          () -> {
             planReservation.close();
             mappingReservation.close();
             prepared.counter().releaseCodes();
-          });
+          };
+      try {
+        memory.checkMapping(isShared ? 0 : mappingBytes);
+      } catch (RefusalException e) {
+        release.run();
+        throw e;
+      }
+      var _ = released.thenRun(release);
     }
 
     private synchronized void startAttempt() {

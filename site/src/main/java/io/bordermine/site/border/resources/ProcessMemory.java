@@ -185,8 +185,7 @@ public final class ProcessMemory {
   /** Returns whether the next build of a plan with {@code itemsetCount} itemsets may not fit. */
   public boolean isNearlyFull(int itemsetCount) {
     return countMemory.getUsedBytes() > computeLimit(itemsetCount, Purpose.STANDBY_BUILD)
-        || (countMemory.getUsedBytes() > getUsableBytes()
-            && getTierBytes() > MIN_UNPACKED_HEAP_FRACTION * heapBytes);
+        || exceedsUsableBytes();
   }
 
   public void observeCopyCount(int copyCount) {
@@ -238,6 +237,21 @@ public final class ProcessMemory {
           "with %d itemsets, the plans and counts in the site's process take %d bytes of heap"
               .formatted(itemsetCount, byteCount));
     }
+  }
+
+  /** Refuses a plan whose new mapping, which is already charged, does not fit. */
+  void checkMapping(long byteCount) {
+    if (byteCount >= (long) REPORT_BYTES_PER_ITEMSET * LARGE_ITEMSET_COUNT
+        && exceedsUsableBytes()) {
+      throw recordRefusal(
+          "with a mapping of %d bytes, the plans and counts in the site's process take %d bytes of heap"
+              .formatted(byteCount, getTierBytes()));
+    }
+  }
+
+  private boolean exceedsUsableBytes() {
+    return countMemory.getUsedBytes() > getUsableBytes()
+        && getTierBytes() > MIN_UNPACKED_HEAP_FRACTION * heapBytes;
   }
 
   private RefusalException recordRefusal(String message) {

@@ -17,7 +17,8 @@ public final class SharedResources {
   private static final int THREAD_OVERCOMMIT = 3;
 
   public final ItemDictionary dictionary = new ItemDictionary();
-  public final ScopeFilters filters = new ScopeFilters(dictionary);
+  public final ScopeFilters filters;
+  public final LookupQueue lookups;
   public final PlanCache plans;
   public final BudgetShares budgetShares = new BudgetShares();
   public final ProcessMemory memory;
@@ -38,6 +39,8 @@ public final class SharedResources {
   public SharedResources(BorderTuning tuning, ProcessMemory memory) {
     this.tuning = tuning;
     this.memory = memory;
+    filters = new ScopeFilters(dictionary, memory);
+    lookups = new LookupQueue(memory);
     plans =
         new PlanCache(
             memory,
