@@ -97,7 +97,7 @@ public record BasketTags(List<Column> columns) {
     int basketCount = Math.toIntExact(Segment.countBaskets(segments));
     int offset = 0;
     for (Segment segment : segments) {
-      for (Column column : segment.getTags().columns) {
+      for (Column column : segment.readTags(_ -> true).columns) {
         Column target =
             merged.computeIfAbsent(
                 column.name, name -> new Column(name, new ArrayList<>(), new byte[basketCount]));

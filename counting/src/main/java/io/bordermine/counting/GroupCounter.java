@@ -73,8 +73,10 @@ public final class GroupCounter {
     try {
       for (Segment segment : segments) {
         context.checkCancellation();
-        BitSet matches = segment.getTags().matchBaskets(tags, segment.getBasketCount());
-        BasketTags.Column column = segment.getTags().findColumn(grouping.tagName());
+        BitSet matches =
+            segment.readTags(tags::containsKey).matchBaskets(tags, segment.getBasketCount());
+        BasketTags.Column column =
+            segment.readTags(grouping.tagName()::equals).findColumn(grouping.tagName());
         SegmentWriter[] writersByCode =
             new SegmentWriter[column == null ? 1 : column.values().size() + 1];
         Arrays.setAll(

@@ -5,6 +5,7 @@ import static io.bordermine.counting.ItemDictionary.SEPARATOR;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.Cleaner;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,10 +51,13 @@ public final class Segment {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final List<Page> pages = new ArrayList<>(1);
   private int basketCount;
-  private BasketTags tags = BasketTags.NONE;
+  private List<StoredTag> tags = List.of();
 
   /** The dictionary in which this segment holds references to its codes. */
   private @Nullable ItemDictionary codeOwner;
+
+  /** A {@link BasketTags.Column} with its codes outside the heap. */
+  private record StoredTag(String name, List<String> values, MemorySegment codes) {}
 
   @SuppressWarnings("MustBeClosedChecker") // The last release or the cleaner closes the arena.
   Segment(long maxItemCount) {
@@ -83,7 +88,7 @@ public final class Segment {
   public static Segment encode(BasketBatch batch, int[] codes) {
     int[] offsets = batch.offsets();
     Segment segment = new Segment(offsets[batch.getBasketCount()]);
-    segment.tags = batch.tags();
+    segment.storeTags(batch.tags());
     PageBuffer buffer = new PageBuffer();
     for (int first = 0, end = 0; first < batch.getBasketCount(); first = end) {
       int entryCount = 0;
@@ -170,7 +175,7 @@ public final class Segment {
     pages.forEach(
         page -> writer.addBaskets(input.readPage(page), 0, page.entryCount(), page.basketCount()));
     Segment merged = writer.finishSegment();
-    merged.tags = tags;
+    merged.storeTags(tags);
     return merged.retainCodes(dictionary);
   }
 
@@ -179,7 +184,9 @@ public final class Segment {
     SegmentWriter writer = new SegmentWriter(indexes.cardinality());
     new BasketCopier().copyBaskets(this, indexes, _ -> writer);
     Segment copy = writer.finishSegment();
-    copy.tags = tags.isEmpty() ? tags : tags.selectBaskets(indexes.stream().toArray());
+    if (!tags.isEmpty()) {
+      copy.storeTags(readTags(_ -> true).selectBaskets(indexes.stream().toArray()));
+    }
     return copy.retainCodes(dictionary);
   }
 
@@ -247,14 +254,42 @@ public final class Segment {
     return basketCount;
   }
 
-  /** Returns none for a sample, and for the segments that a filter derives. */
-  public BasketTags getTags() {
-    return tags;
+  private void storeTags(BasketTags batchTags) {
+    if (batchTags.isEmpty()) {
+      return;
+    }
+    MemorySegment memory = allocator.apply(batchTags.getByteSize());
+    List<StoredTag> stored = new ArrayList<>();
+    long offset = 0;
+    for (BasketTags.Column column : batchTags.columns()) {
+      MemorySegment codes = memory.asSlice(offset, column.codes().length);
+      codes.copyFrom(MemorySegment.ofArray(column.codes()));
+      stored.add(new StoredTag(column.name(), column.values(), codes));
+      offset += codes.byteSize();
+    }
+    tags = List.copyOf(stored);
   }
 
-  /** Returns the size of the off-heap memory and the tags. */
+  /**
+   * Copies the tags whose names {@code isSelected} to the heap. A sample has none, nor has a
+   * segment that a filter derives.
+   */
+  public BasketTags readTags(Predicate<String> isSelected) {
+    List<BasketTags.Column> columns =
+        tags.stream()
+            .filter(tag -> isSelected.test(tag.name))
+            .map(tag ->
+                new BasketTags.Column(
+                    tag.name, tag.values, tag.codes.toArray(ValueLayout.JAVA_BYTE)))
+            .toList();
+    checkRetained();
+    return new BasketTags(columns);
+  }
+
+  /** Returns the size of the off-heap memory. */
   public long getByteSize() {
-    return tags.getByteSize() + pages.stream().mapToLong(page -> page.memory().byteSize()).sum();
+    return tags.stream().mapToLong(tag -> tag.codes.byteSize()).sum()
+        + pages.stream().mapToLong(page -> page.memory().byteSize()).sum();
   }
 
   /** Adds a reference, which a call of {@link #release} must remove. */

@@ -32,7 +32,10 @@ public final class TagFilter {
                   new Output(new BasketCopier(), new SegmentWriter(basketCount), new ArrayList<>()),
               (output, index) -> {
                 Segment segment = segments.get(index);
-                BitSet matches = segment.getTags().matchBaskets(tags, segment.getBasketCount());
+                BitSet matches =
+                    segment
+                        .readTags(tags::containsKey)
+                        .matchBaskets(tags, segment.getBasketCount());
                 if (matches.cardinality() == segment.getBasketCount()) {
                   output.wholeSegments.add(segment);
                 } else {

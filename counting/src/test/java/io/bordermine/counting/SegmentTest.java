@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -57,6 +58,28 @@ class SegmentTest {
     segment.release();
     assertThrows(IllegalStateException.class, () -> countItemsets(baskets, segment));
     assertThrows(IllegalStateException.class, segment::retain);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 40_000})
+  void tagsAreStoredOutsideTheHeap(int basketCount) {
+    byte[] codes = new byte[basketCount];
+    codes[1] = 1;
+    var tags =
+        new BasketTags(
+            List.of(
+                new BasketTags.Column("channel", List.of("web"), new byte[basketCount]),
+                new BasketTags.Column("member", List.of("yes"), codes)));
+    int[] offsets = IntStream.rangeClosed(0, basketCount).toArray();
+    var batch = new BasketBatch(new String[] {"tea"}, offsets, new int[basketCount]);
+    Segment segment = Segment.encode(batch.withTags(tags), new ItemDictionary());
+    byte[] expected = codes.clone();
+    codes[1] = 0;
+    List<BasketTags.Column> columns = segment.readTags("member"::equals).columns();
+    assertEquals(1, columns.size());
+    assertArrayEquals(expected, columns.getFirst().codes());
+    segment.release();
+    assertThrows(IllegalStateException.class, () -> segment.readTags(_ -> true));
   }
 
   @Test

@@ -90,6 +90,8 @@ public final class ResultStore implements AutoCloseable {
     /** The largest complete sums so far, because each page of a sorted result needs all. */
     volatile SoftReference<@Nullable ItemsetValues> values = new SoftReference<>(null);
 
+    MemoryAccount.Reservation mappingReservation = () -> {};
+
     int leaseCount;
     long lastUseNanos;
 
@@ -201,6 +203,8 @@ public final class ResultStore implements AutoCloseable {
 
     public void setBaskets(QueryEngine.Scope scope, QueryEngine.AnsweredCut cut) {
       synchronized (ResultStore.this) {
+        entry.mappingReservation.close();
+        entry.mappingReservation = budget.reserveMapping(scope.baskets());
         chargeEntry(entry, -1);
         entry.baskets = Result.SiteSubsets.of(cut, scope);
         chargeEntry(entry, 1);
@@ -469,6 +473,7 @@ public final class ResultStore implements AutoCloseable {
   }
 
   private void releaseEntry(Entry entry) {
+    entry.mappingReservation.close();
     requireNonNull(entriesByClient.get(entry.clientId)).remove(entry);
     chargeEntry(entry, -1);
   }

@@ -2,6 +2,7 @@ package io.bordermine.coordinator.results;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.runtime.MemoryAccount;
 import java.io.File;
 import java.nio.file.Path;
@@ -24,16 +25,21 @@ final class RetentionBudget {
   /** Packed snapshots that are being read take heap up to the memory budget divided by this. */
   private static final int READ_BUDGET_DIVISOR = 2;
 
+  /** So do the mappings of the results' scopes. A query with item groups has its own. */
+  private static final int MAPPING_BUDGET_DIVISOR = 2;
+
   final long memoryBytes;
   final AtomicLong residentBytes = new AtomicLong();
   final AtomicLong spilledBytes = new AtomicLong();
   final AtomicLong pendingBytes = new AtomicLong();
   final AtomicLong viewBytes = new AtomicLong();
   final MemoryAccount.Budget readMemory;
+  private final MemoryAccount.Budget mappingMemory;
   private final File spillDirectory;
 
   RetentionBudget(long memoryBytes, Path spillDirectory, MemoryAccount account) {
     readMemory = account.createBudget(memoryBytes / READ_BUDGET_DIVISOR);
+    mappingMemory = account.createBudget(memoryBytes / MAPPING_BUDGET_DIVISOR);
     this.memoryBytes = memoryBytes;
     this.spillDirectory = spillDirectory.toFile();
   }
@@ -55,6 +61,23 @@ final class RetentionBudget {
       checkShare(
           "retained results", usedBytes, memoryBytes + spilled + getFreeDiskBytes(), clientBytes);
     }
+  }
+
+  /** Charges the mapping of a result's {@code scope} once, or fails with {@code OVERLOADED}. */
+  MemoryAccount.Reservation reserveMapping(PlanScope scope) {
+    if (scope.mapping() == null) {
+      return () -> {};
+    }
+    var reservation =
+        mappingMemory.tryReserveBytes(
+            System.identityHashCode(scope.mapping()), scope.estimateEntryBytes());
+    if (reservation == null) {
+      throw new BordermineException(
+          ErrorCode.OVERLOADED,
+          "the levels and item groups of retained results take %d bytes; repeat the request after they expire"
+              .formatted(mappingMemory.getUsedBytes()));
+    }
+    return reservation;
   }
 
   void checkViews(LongSupplier clientBytes) {

@@ -2,17 +2,23 @@ package io.bordermine.coordinator.results;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.github.luben.zstd.ZstdInputStream;
 import io.bordermine.client.TreeParser;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
+import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
+import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
 import io.bordermine.core.Membership;
+import io.bordermine.core.plan.BasketPredicate;
+import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.Plan;
 import io.bordermine.core.plan.PlanDelta;
+import io.bordermine.core.plan.PlanScope;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.core.result.ItemsetListing;
 import io.bordermine.core.result.ItemsetTree;
@@ -31,11 +37,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -175,6 +184,26 @@ class ResultStoreTest {
       ItemsetTable table = TreeParser.parseTree(new ByteArrayInputStream(output.toByteArray()));
       Assertions.assertArrayEquals(listing.toTable().counts(), table.counts());
     }
+  }
+
+  /** Each mapping takes 4.8 MB of a budget of 16 MiB. */
+  @Test
+  void mappingsOfResultsAreChargedOnceAndLimited() {
+    Map<String, String> values =
+        IntStream.range(0, 100_000).boxed().collect(Collectors.toMap(String::valueOf, _ -> "a"));
+    var shared = new ItemMapping(values);
+    var cut = new QueryEngine.AnsweredCut(new Cut(Map.of()), 1);
+    BiConsumer<Integer, ItemMapping> adder =
+        (index, mapping) ->
+            addResult(index, createListing(new long[plan.size()], true))
+                .setBaskets(
+                    new QueryEngine.Scope(Set.of(), new PlanScope(BasketPredicate.ALL, mapping)),
+                    cut);
+    IntStream.range(0, 10).forEach(index -> adder.accept(index, shared));
+    IntStream.range(10, 12).forEach(index -> adder.accept(index, new ItemMapping(values)));
+    var error =
+        assertThrows(BordermineException.class, () -> adder.accept(12, new ItemMapping(values)));
+    assertEquals(ErrorCode.OVERLOADED, error.getCode());
   }
 
   @Test

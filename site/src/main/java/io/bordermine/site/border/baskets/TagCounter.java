@@ -56,7 +56,7 @@ public final class TagCounter {
     int[] cellIndexes = new int[basketCount];
     List<List<String>> cells = List.of(List.of());
     for (String name : names) {
-      BasketTags.Column column = segment.getTags().findColumn(name);
+      BasketTags.Column column = segment.readTags(name::equals).findColumn(name);
       cells =
           column == null
               ? cells.stream().map(cell -> appendValue(cell, "")).toList()
