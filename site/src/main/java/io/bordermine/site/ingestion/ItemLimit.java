@@ -53,20 +53,24 @@ final class ItemLimit {
     this.maxBytes = maxBytes;
   }
 
+  long getFreeBytes() {
+    return Math.max(0, maxBytes - dictionary.estimateReusableBytes());
+  }
+
   /**
    * Returns the heap that the new names of {@code batches} need together, or throws {@code
    * LIMIT_EXCEEDED}. It reads no batch beyond the limit.
    */
-  long checkNames(Stream<PackedNames> batches) {
+  long checkNames(Stream<PackedNames> batches, ReplicatedLog log) {
     var names = new NewNames(dictionary);
-    long freeBytes = Math.max(0, maxBytes - dictionary.estimateReusableBytes());
+    long freeBytes = log.getItemCapacity().getFreeBytes();
     for (Iterator<PackedNames> iterator = batches.iterator(); iterator.hasNext(); ) {
       names.addNames(iterator.next());
       if (names.getByteCount() > freeBytes) {
         throw new BordermineException(
             ErrorCode.LIMIT_EXCEEDED,
-            "with its new items, the distinct items of the site's process would exceed their limit of %d bytes, a quarter of its heap; remove ids and other unique values from the items, expire batches that have them, or enlarge the heap"
-                .formatted(maxBytes));
+            "with its new items, the distinct items of the %s process would exceed their limit of a quarter of its heap, which has %d bytes left; remove ids and other unique values from the items, expire batches that have them, or enlarge the heap"
+                .formatted(freeBytes < getFreeBytes() ? "replica's" : "site's", freeBytes));
       }
     }
     return names.getByteCount();
@@ -83,7 +87,7 @@ final class ItemLimit {
       return reservation;
     }
     long reservedBytes = reservations.stream().mapToLong(other -> other.byteCount).sum();
-    if (dictionary.estimateReusableBytes() + reservedBytes + byteCount > maxBytes) {
+    if (reservedBytes + byteCount > log.getItemCapacity().getFreeBytes()) {
       throw new BordermineException(
           ErrorCode.OVERLOADED,
           "the site is loading the new items of earlier batches, which may reach its limit of distinct items; repeat the request");

@@ -70,6 +70,7 @@ public final class SiteRoutes {
   /** {@code loadedSequence} is the sequence up to which the dictionary has the site's items. */
   public void addSite(IngestionService site, LongSupplier loadedSequence) {
     loadedSequences.put(site.getSite(), loadedSequence);
+    site.getLog().getItemCapacity().setLocalSource(itemLimit::getFreeBytes);
     sites.put(site.getSite(), site);
   }
 
@@ -233,7 +234,8 @@ public final class SiteRoutes {
                 .mapToObj(number -> log.readItemNames(batchId + "." + number)));
     try {
       // A repeat gets its first reply.
-      long byteCount = log.getIndex().findInsert(batchId) == null ? itemLimit.checkNames(names) : 0;
+      long byteCount =
+          log.getIndex().findInsert(batchId) == null ? itemLimit.checkNames(names, log) : 0;
       return itemLimit.reserveBytes(
           options.dryRun() || options.mode() == InsertOptions.Mode.STAGE ? 0 : byteCount,
           log,

@@ -23,7 +23,8 @@ record Copy(
     ReadinessLease lease,
     PeerRoutes routes,
     SpareRecords spareRecords,
-    CoordinatorRecordStore coordinatorRecord) {
+    CoordinatorRecordStore coordinatorRecord,
+    ItemCapacity itemCapacity) {
   LogIndex getIndex() {
     return store.getIndex();
   }

@@ -175,6 +175,7 @@ final class PrimaryRole implements RoleRunner.PairRole {
         return;
       }
       copy.clocks().recordTime(ClockReadings.Source.REPLICA, reply.getTimeMillis());
+      copy.itemCapacity().recordReply(reply);
       copy.clocks().recordPeerTrustedTime(reply.getTrustedMillis());
       copy.coordinatorRecord().mergePeerRecord(reply.getCoordinatorRecord());
       RecordId replicaTail = Reconciler.getTail(reply);

@@ -201,6 +201,7 @@ final class ReplicaRole implements RoleRunner.PairRole {
       reply
           .setExchange(exchange)
           .setCoordinatorRecord(copy.coordinatorRecord().getRecord())
+          .setFreeItemBytes(copy.itemCapacity().getLocalFreeBytes())
           .setTrustedMillis(copy.clocks().getTrustedMillis())
           .setTimeMillis(copy.runtime().loop().currentTimeMillis());
       PeerConnections.sendMessage(connection, reply.build().toByteArray());

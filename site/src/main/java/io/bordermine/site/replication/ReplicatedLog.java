@@ -83,7 +83,8 @@ public final class ReplicatedLog implements CommittedLog {
             new ReadinessLease(runtime.loop()),
             new PeerRoutes(),
             new SpareRecords(index),
-            new CoordinatorRecordStore(runtime, settings, queue, state));
+            new CoordinatorRecordStore(runtime, settings, queue, state),
+            new ItemCapacity());
     writes = new WriteQueue(copy);
     maintenance = new LogMaintenance(copy, writes);
     witness =
@@ -207,6 +208,10 @@ public final class ReplicatedLog implements CommittedLog {
 
   public SiteRole getRole() {
     return epochs.getRole();
+  }
+
+  public ItemCapacity getItemCapacity() {
+    return copy.itemCapacity();
   }
 
   public boolean isPrimary() {

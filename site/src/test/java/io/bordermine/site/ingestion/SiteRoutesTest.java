@@ -264,6 +264,20 @@ class SiteRoutesTest {
   }
 
   @Test
+  void itemsOfOtherSitesInTheProcessOfTheReplicaCountTowardTheLimit() throws Exception {
+    fillUnchargedCodes();
+    int[] codes =
+        replica.dictionary.encodeNames(
+            IntStream.range(0, 250_000).mapToObj(item -> "o" + item).toArray(String[]::new));
+    assertReply(200, "sequence", putText("known", "1 2\n"));
+    assertReply(413, "the replica's process", putUniqueItems("new", 1));
+
+    replica.dictionary.addReferences(codes, -1);
+    assertReply(200, "sequence", putText("known-again", "1 2\n"));
+    assertReply(200, "sequence", putUniqueItems("new", 1));
+  }
+
+  @Test
   void batchWaitsWhileUnloadedOnesMayReachTheItemLimit() throws Exception {
     fillUnchargedCodes();
     loadedSequence.set(0);
