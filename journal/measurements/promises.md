@@ -49,7 +49,7 @@ P43 became stronger: writes continue without coordinators until all nodes of a s
 | P6, P25, P27 | No omitted site; freshness; `allowLag` | History; `SiteAvailabilityTest` |
 | P7, P99 | No basket or receipt id leaves a site | `LocalityTest`, `ArchitectureTest` |
 | P8 | A flash sale causes no flood of polls | `BorderMaintenanceTest` |
-| P9 | A border of 10 million candidates | No test at that size; the [measurements](cold-limits.md) have such a plan. `BulkGrowthTest` and `TierMemoryTest` are smaller. |
+| P9 | A border of 10 million candidates | `BorderExplosionTest`, on real processes; the [measurements](cold-limits.md) have a plan of that size. |
 | P10, P40 | One slow site holds back no default query | `LateSitesTest`, `LaggingAnswerFaultsTest`. The history checks only that no site lags before 1.8 s, and that lagging answers are right. |
 | P12 to P17 | Repeats, whole refusals, receipt identity, corrections, shared receipts | History; `ReceiptIdentityTest`. `LogBaseTest` has the 90 days. |
 | P18 | Listings of either copy; relocation | History; `LogBaseTest` |
