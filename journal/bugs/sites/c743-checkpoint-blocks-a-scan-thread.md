@@ -8,6 +8,8 @@
 
 **Fix.** The scan task only encodes the counts. A thread of its own writes the file, at most one for each copy. Its calls count toward the [disk's health](../../decisions/disk-health.md), so the node is also not ready, and is replaced.
 
+A blocked read takes a scan thread too. At a site without a spare, the simulation then showed an exact answer after 140 s. So the leader now sends scans to the copy whose disk works, and to the other only after a refusal or six attempts.
+
 **Cost.** Each copy holds one compressed checkpoint in the heap for as long as its write blocks.
 
-**Test.** The site's `BorderMaintenanceTest.checkpointBlocksNoScanThread`, which was the expected failure. It shows the sync on the scan pool and not the timeout, because a simulated pool has no limit of threads.
+**Test.** The site's `BorderMaintenanceTest.checkpointBlocksNoScanThread`, which was the expected failure. It shows the sync on the scan pool and not the timeout, because a simulated pool has no limit of threads. `BadDiskTest` has the blocked scans, and failed before that change.

@@ -7,6 +7,7 @@ import io.bordermine.coordinator.routing.SiteCopy;
 import io.bordermine.core.SitePosition;
 import io.bordermine.protocol.Positions;
 import io.bordermine.protocol.Uplink;
+import io.bordermine.protocol.wire.CopyHealth;
 import io.bordermine.protocol.wire.Refusal;
 import io.bordermine.protocol.wire.RefusalReason;
 import io.bordermine.protocol.wire.Reply;
@@ -287,8 +288,8 @@ public final class Call {
 
   /** Returns the copy to ask, if a request is due. */
   private Optional<SiteCopy> selectCopy(PendingSite pending, long now) {
-    List<SiteCopy> copies = removeSuspectCopies(listCopies(pending.site), now);
-
+    List<SiteCopy> copies =
+        removeFailedDisk(removeSuspectCopies(listCopies(pending.site), now), pending);
     SiteCopy asked = pending.askedCopy;
     String node =
         asked == null
@@ -338,6 +339,22 @@ public final class Call {
     return responsiveCount == 0 || responsiveCount == copies.size()
         ? copies
         : copies.stream().filter(copy -> isResponsive(copy, now)).toList();
+  }
+
+  /** Such a copy answers probes, but its scans may block. It is asked if the other one fails. */
+  private List<SiteCopy> removeFailedDisk(List<SiteCopy> copies, PendingSite pending) {
+    if (request.hasProbe()
+        || copies.size() != 2
+        || !pending.lastRefusal.isEmpty()
+        || pending.attemptCount >= MAX_ATTEMPTS_PER_COPY
+        || hasFailedDisk(copies.getFirst()) == hasFailedDisk(copies.getLast())) {
+      return copies;
+    }
+    return List.of(hasFailedDisk(copies.getFirst()) ? copies.getLast() : copies.getFirst());
+  }
+
+  private static boolean hasFailedDisk(SiteCopy copy) {
+    return copy.status().getHealth() == CopyHealth.DISK_FAILED;
   }
 
   private boolean shouldAskOtherCopy(PendingSite pending, SiteCopy asked) {
