@@ -41,3 +41,12 @@ Also rejected, on paper: to refuse a till's write whose `date` is before the tim
 [W504](../clocks/w504-w505-wall-clocks.md) makes the 90 days hold under any wall clocks.
 
 **Test.** `LogBaseTest.repeatIsRecognizedAfterTheRetention` is expected to fail.
+
+## Two more bounded options, on paper
+
+| Option | Why not |
+|---|---|
+| A Bloom filter of fixed size in the log's base | It is replicated and backed up with the base. But 1 MiB holds about 440,000 ids at one false match in 10,000, which is ten months at one request a minute. After that it refuses new batches ever more often. |
+| Refuse an unknown id whose `date` is not after the latest dropped date, unless it has `additional=true` | It spares a site that replays history in order, and would cover every request with a date. It needs that date in the base of each segment, in backups and in the adoption of a base, and earlier bases lack it. A request without `date` would still count again. |
+
+The second is the cheapest partial fix that is left. Neither was attempted in code.
