@@ -33,7 +33,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Connects an {@link EpochState} to the disk, the other nodes and the log. Confined to the event
@@ -61,8 +60,8 @@ final class EpochDriver implements RoleRunner.Listener {
   private Cancellable timer = () -> {};
   private boolean closed;
 
-  /** Null once the survey has its answer. */
-  private @Nullable Object pendingLogRead;
+  /** The id of the survey that awaits this node's answer, or 0. */
+  private long pendingSurveyId;
 
   /** The id of the last epoch that the process began to store. */
   private long attemptedEpochId;
@@ -334,7 +333,7 @@ final class EpochDriver implements RoleRunner.Listener {
         copy.disk().canOverwrite() && !copy.state().hasProblem(Source.EPOCH_DISK),
         isCaughtUp());
     applyOutputs();
-    if (pendingLogRead != null && epochs.getState().getCannotStore()) {
+    if (pendingSurveyId != 0 && epochs.getState().getCannotStore()) {
       // The survey must not wait for a blocked write, which may still extend the log.
       copy.state().fenceCommits();
       copy.queue().submitAction(() -> {}, copy.state()::releaseCommits, _ -> {});
@@ -428,13 +427,13 @@ final class EpochDriver implements RoleRunner.Listener {
   }
 
   private void readLog() {
-    Object read = new Object();
-    pendingLogRead = read;
+    long surveyId = epochs.getState().getChangeId();
+    pendingSurveyId = surveyId;
     copy.queue()
         .submitAction(
             () -> {},
             () -> {
-              if (!closed && pendingLogRead == read) {
+              if (!closed && pendingSurveyId == surveyId) {
                 answerSurvey();
                 applyState();
               }
@@ -443,7 +442,7 @@ final class EpochDriver implements RoleRunner.Listener {
   }
 
   private void answerSurvey() {
-    pendingLogRead = null;
+    pendingSurveyId = 0;
     LogIndex index = copy.getIndex();
     long committed = index.getCommitted().sequence();
     // No node has served a record that a primary never sent, so a failed disk may keep that alone.
