@@ -1,5 +1,7 @@
 package io.bordermine.systemtests.upgrade;
 
+import io.bordermine.client.ApiRequest;
+import io.bordermine.client.BordermineClient;
 import io.bordermine.systemtests.ClusterFixture;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,8 +16,11 @@ final class RetiredSiteUpgradeTest {
       @TempDir Path buildDirectory, @TempDir Path directory) throws Exception {
     String next = NextRelease.compileBuild(buildDirectory);
     try (ClusterFixture cluster =
-        ClusterFixture.startCluster(directory, "--sites=2", "--site-processes=4")) {
-      cluster.runCommand("cluster", "retire-site", "site-001").assertSuccess();
+            ClusterFixture.startCluster(directory, "--sites=2", "--site-processes=4");
+        BordermineClient client = cluster.createClient()) {
+      // The command would also stop the site's processes.
+      var _ =
+          client.callCoordinator(new ApiRequest("DELETE", "/v1/membership/sites/site-001", null));
       cluster.openCluster().stopProcesses(List.of("coordinator-0"));
       var _ = cluster.openCluster().launchProcess("coordinator-0", next);
       ClusterFixture.waitUntil(
