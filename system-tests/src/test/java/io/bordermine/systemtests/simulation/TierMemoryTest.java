@@ -3,6 +3,7 @@ package io.bordermine.systemtests.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
@@ -224,6 +225,19 @@ class TierMemoryTest extends SimulatedClusterTest {
     requests.setUsedBytes(0);
     runSeconds(5);
     assertEquals(EXACT, awaitOutcome(sendQuery(3, Set.of())));
+  }
+
+  /** Expected to fail: the excesses of a refresh are charged, but only those of a step limited. */
+  @Test
+  void refreshStaysWithinTheAccount() {
+    startSites(1, 1 << 20, "3x " + createBundle(900).replace(" ", " / 3x "));
+    assertEquals(EXACT, awaitOutcome(sendQuery(3, Set.of())));
+    client.insertBatch(0, "2x " + createBundle(900));
+    MemoryAccount account = cluster.getLeader().getEngine().getMemoryAccount();
+    assertTrue(
+        cluster.simulation.runUntil(
+            () -> account.getTotalBytes() > 2 * account.getCapacityBytes(), Duration.ofSeconds(5)));
+    abort("known bug C1107: a refresh has taken a tier to twice the account's capacity");
   }
 
   @Test
