@@ -4,7 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.counting.BasketBatch;
@@ -241,7 +242,7 @@ public final class BatchCodec {
                 .addColumnsBuilder()
                 .setName(column.name())
                 .addAllValues(column.values())
-                .setCodes(ByteString.copyFrom(column.codes())));
+                .setCodes(UnsafeByteOperations.unsafeWrap(column.codes())));
     byte[] message = stored.build().toByteArray();
     List<byte[]> parts = new ArrayList<>();
     parts.add(
@@ -253,7 +254,11 @@ public final class BatchCodec {
   private static StoredTags readFields(ByteBuffer input, ZstdDecompressCtx decompressor)
       throws IOException {
     int size = input.position(Integer.BYTES).getInt();
-    return StoredTags.parseFrom(readFrame(input, size, decompressor));
+    // The codes take a byte for each tag and basket, so they are not copied.
+    CodedInputStream message =
+        UnsafeByteOperations.unsafeWrap(readFrame(input, size, decompressor)).newCodedInput();
+    message.enableAliasing(true);
+    return StoredTags.parseFrom(message);
   }
 
   private static BasketTags decodeTags(StoredTags fields) {

@@ -13,13 +13,16 @@ import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Threshold;
+import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -64,6 +67,11 @@ class TierMemoryTest extends SimulatedClusterTest {
 
   private CompletableFuture<String> sendQuery(
       long minCount, Set<String> sites, QueryEngine.AllowLag allowLag) {
+    return sendQuery(minCount, new QueryEngine.Scope(sites, PlanScope.ALL), allowLag);
+  }
+
+  private CompletableFuture<String> sendQuery(
+      long minCount, QueryEngine.Scope scope, QueryEngine.AllowLag allowLag) {
     var outcome = new CompletableFuture<String>();
     cluster
         .getLeader()
@@ -75,7 +83,7 @@ class TierMemoryTest extends SimulatedClusterTest {
                 Duration.ofMinutes(1),
                 true,
                 false,
-                new QueryEngine.Scope(sites, PlanScope.ALL),
+                scope,
                 QueryEngine.Restriction.NONE),
             createListener(outcome));
     return outcome;
@@ -156,6 +164,26 @@ class TierMemoryTest extends SimulatedClusterTest {
     assertEquals(scopes.size(), client.getStatus().tiers().size());
     client.insertBatch(0, "i1");
     scopes.forEach(sites -> assertEquals(EXACT, awaitOutcome(sendQuery(20, sites))));
+  }
+
+  /** A mapping takes 0.5 MB, and the scoped tiers have 2 MiB. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mappingsCountOnceTowardTheScopedBudget(boolean isShared) {
+    startSites(1, 8 << 20, "100x 1 2");
+    Map<String, String> values =
+        IntStream.range(0, 10_000).boxed().collect(Collectors.toMap(String::valueOf, _ -> "a"));
+    var shared = new ItemMapping(values);
+    for (int day = 0; day < 20; day++) {
+      var mapping = isShared ? shared : new ItemMapping(values);
+      var scope = new PlanScope(LocalDate.EPOCH.plusDays(day), LocalDate.MAX, mapping, List.of());
+      var query = new QueryEngine.Scope(Set.of(), scope);
+      assertEquals(EXACT, awaitOutcome(sendQuery(50, query, QueryEngine.AllowLag.NONE)));
+      runSeconds(2);
+    }
+    runSeconds(7);
+    int tierCount = client.getStatus().tiers().size();
+    assertTrue(isShared ? tierCount >= 20 : tierCount <= 4, tierCount + " tiers");
   }
 
   /** Each site names candidates of its own, whose number no plan foretells. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bordermine.coordinator.engine.context.EngineSettings;
 import io.bordermine.coordinator.engine.context.EngineTuning;
 import io.bordermine.coordinator.engine.counts.Floor;
+import io.bordermine.coordinator.engine.counts.ScopeBytes;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.StepPlanner;
 import io.bordermine.core.Threshold;
@@ -201,36 +202,40 @@ final class EvictionPolicy {
     if (usedShare <= 1) {
       return;
     }
+    var scopeBytes = new ScopeBytes(remaining.stream().map(TierView::space).toList());
     List<TierView> victims =
         remaining.stream()
             .filter(tier -> tier.getRole() == TierRole.SCOPED && isIdle(tier))
             .sorted(
                 Comparator.comparing((TierView tier) -> tier.absentSequenceSum() > 0)
                     .thenComparingDouble(tier ->
-                        -tier.unusedTime().toMillis() * computeScopedShare(tier, cluster, tuning)))
+                        -tier.unusedTime().toMillis()
+                            * computeScopedShare(tier, scopeBytes, cluster, tuning)))
             .toList();
     for (int index = 0; index < victims.size() && usedShare > 1; index++) {
-      usedShare -= computeScopedShare(victims.get(index), cluster, tuning);
+      usedShare -= computeScopedShare(victims.get(index), scopeBytes, cluster, tuning);
       discardTier(victims.get(index), "the scoped tiers exceed their budget");
     }
   }
 
   /** Returns the fraction of their budget that the scoped ones among {@code tiers} take. */
   static double sumScopedShares(List<TierView> tiers, ClusterView cluster, EngineTuning tuning) {
+    var scopeBytes = new ScopeBytes(tiers.stream().map(TierView::space).toList());
     return tiers.stream()
         .filter(tier -> tier.getRole() == TierRole.SCOPED)
-        .mapToDouble(tier -> computeScopedShare(tier, cluster, tuning))
+        .mapToDouble(tier -> computeScopedShare(tier, scopeBytes, cluster, tuning))
         .sum();
   }
 
   private static double computeScopedShare(
-      TierView tier, ClusterView cluster, EngineTuning tuning) {
+      TierView tier, ScopeBytes scopeBytes, ClusterView cluster, EngineTuning tuning) {
     Set<String> sites = tier.space().sites();
     double siteShare =
         sites.isEmpty() ? 1 : (double) sites.size() / Math.max(1, cluster.siteCount());
     double memoryShare =
         Math.max(
-            (double) tier.getByteSize() / tuning.memoryBytes(),
+            (double) (tier.getByteSize() + scopeBytes.getShare(tier.space()))
+                / tuning.memoryBytes(),
             siteShare * tier.size() / Math.max(tuning.largePlanSize(), cluster.siteCapacity()));
     return Math.max(
         memoryShare / SCOPED_MEMORY_SHARE,

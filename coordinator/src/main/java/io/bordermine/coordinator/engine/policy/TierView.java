@@ -150,9 +150,8 @@ public record TierView(
   }
 
   public long getByteSize() {
-    return space.scope().estimateEntryBytes()
-        + Math.max(
-            statistics == null ? 0 : statistics.byteSize(),
-            (long) size * StepPlanner.BYTES_PER_ITEMSET);
+    return Math.max(
+        statistics == null ? 0 : statistics.byteSize(),
+        (long) size * StepPlanner.BYTES_PER_ITEMSET);
   }
 }

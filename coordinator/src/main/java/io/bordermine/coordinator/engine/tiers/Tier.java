@@ -310,7 +310,6 @@ public final class Tier implements PersistentTier {
     int planSize = Math.max(counts.getPlan().getVersion().size(), growth.getReservedSize());
     long deltaBytes = (long) DELTA_BYTES_PER_ITEMSET * growth.getRequestedSize().orElse(0);
     return deltaBytes
-        + counts.getSpace().scope().estimateEntryBytes()
         + Math.max(
             Math.max(counts.getSummedByteSize(), statistics == null ? 0 : statistics.byteSize()),
             (long) StepPlanner.BYTES_PER_ITEMSET * planSize);

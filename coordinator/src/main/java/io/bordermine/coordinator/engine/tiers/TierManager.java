@@ -11,6 +11,7 @@ import io.bordermine.coordinator.engine.counts.CountSums;
 import io.bordermine.coordinator.engine.counts.Floor;
 import io.bordermine.coordinator.engine.counts.PlanMapping;
 import io.bordermine.coordinator.engine.counts.PlanVersion;
+import io.bordermine.coordinator.engine.counts.ScopeBytes;
 import io.bordermine.coordinator.engine.counts.SearchSpace;
 import io.bordermine.coordinator.engine.counts.SharedPlan;
 import io.bordermine.coordinator.engine.counts.SiteState;
@@ -218,9 +219,14 @@ public final class TierManager {
 
   /** Reports the estimated heap of all tiers and their steps to the account. */
   private void chargeTiers() {
+    var scopeBytes =
+        new ScopeBytes(tiers.values().stream().map(tier -> tier.getCounts().getSpace()).toList());
     long tierBytes =
         tiers.values().stream()
-            .mapToLong(tier -> tier.getChargedBytes() + tier.getCounts().getDecodedByteSize())
+            .mapToLong(tier ->
+                tier.getChargedBytes()
+                    + tier.getCounts().getDecodedByteSize()
+                    + scopeBytes.getShare(tier.getCounts().getSpace()))
             .sum();
     context.memory().setTierBytes(tierBytes + absentReports.getByteSize());
   }
