@@ -296,7 +296,7 @@ final class DirectoryFeed implements Closeable {
                 loads.get(site) instanceof ReceiptLoad load ? load.getUnterminatedBatchId() : null);
       }
       directory.writeUnterminatedBatchIds(entry, batchIds);
-      sentBatches.recordPlannedBatches(checkedSites);
+      order.recordPlannedBatches(checkedSites);
       failures.putAll(
           SiteRequests.runAtSites(
               checkedSites, site -> requireNonNull(loads.get(site)).sendWrites(requests)));

@@ -40,7 +40,10 @@ record ReceiptOrder(
   /** Before a site's name in the history, marks keys that were read but not loaded there. */
   private static final String UNLOADED_PREFIX = "?";
 
-  /** Before a site's name in the history, marks the keys of {@link ReceiptLoad#unconfirmed}. */
+  /**
+   * Before a site's name in the history, marks keys that are being sent, or are {@link
+   * ReceiptLoad#unconfirmed}.
+   */
   private static final String UNCONFIRMED_PREFIX = "~";
 
   static final String UNTERMINATED_KEY_REASON =
@@ -229,6 +232,30 @@ record ReceiptOrder(
     return new SentBatches(history, name, order, loads);
   }
 
+  /**
+   * Call it between the checks and the writes of {@code sites}. A write whose reply is lost is not
+   * applied again, so no older file may replace it meanwhile.
+   */
+  void recordPlannedBatches(Collection<String> sites) throws IOException {
+    Map<String, Supplier<LongSet>> newKeys = new HashMap<>();
+    Map<String, Supplier<LongSet>> earlierKeys = new HashMap<>();
+    loads.forEach((site, load) -> {
+      var planned = new BitSet();
+      load.listLastingBatches()
+          .values()
+          .forEach(batch -> batch.baskets().forEach((int basket) -> planned.set(basket)));
+      if (sites.contains(site) && !planned.isEmpty()) {
+        IntPredicate isEarlier = load.earlierBaskets::get;
+        newKeys.putAll(SentBatches.listContentHashes(load));
+        newKeys.put(
+            UNCONFIRMED_PREFIX + site, () -> listKeys(load, isEarlier.negate().and(planned::get)));
+        earlierKeys.put(
+            UNCONFIRMED_PREFIX + site, () -> listKeys(load, isEarlier.and(planned::get)));
+      }
+    });
+    addKeys(newKeys, earlierKeys);
+  }
+
   /** Call it before the file's progress names {@code sites}. */
   void recordLoads(Collection<String> sites, boolean isFirstAttempt) throws IOException {
     Map<String, Supplier<LongSet>> newKeys = new HashMap<>();
@@ -251,6 +278,12 @@ record ReceiptOrder(
         newKeys.put(UNCONFIRMED_PREFIX + site, () -> listKeys(load, load.unconfirmed::get));
       }
     });
+    addKeys(newKeys, earlierKeys);
+  }
+
+  private void addKeys(
+      Map<String, Supplier<LongSet>> newKeys, Map<String, Supplier<LongSet>> earlierKeys)
+      throws IOException {
     if (newKeys.isEmpty()) {
       return;
     }

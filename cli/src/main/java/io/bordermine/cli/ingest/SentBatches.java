@@ -99,27 +99,20 @@ final class SentBatches {
     }
   }
 
-  /** Call it between the checks and the writes of {@code sites}. */
-  void recordPlannedBatches(Collection<String> sites) throws IOException {
+  /** Returns the hashes of the planned batches of {@code load}, by their labels in the history. */
+  static Map<String, Supplier<LongSet>> listContentHashes(ReceiptLoad load) {
     Map<String, Supplier<LongSet>> hashesByLabel = new HashMap<>();
-    for (String site : sites) {
-      ReceiptLoad load = loads.get(site);
-      if (load != null) {
-        load.listLastingBatches()
-            .forEach((batchId, content) ->
-                hashesByLabel.put(
-                    site + SEPARATOR + batchId,
-                    () ->
-                        LongOpenHashSet.toSet(
-                            content
-                                .baskets()
-                                .intStream()
-                                .mapToLong(basket -> hashContent(load, content, basket)))));
-      }
-    }
-    if (!hashesByLabel.isEmpty()) {
-      history.addKeys(name, order, false, hashesByLabel);
-    }
+    load.listLastingBatches()
+        .forEach((batchId, content) ->
+            hashesByLabel.put(
+                load.site + SEPARATOR + batchId,
+                () ->
+                    LongOpenHashSet.toSet(
+                        content
+                            .baskets()
+                            .intStream()
+                            .mapToLong(basket -> hashContent(load, content, basket)))));
+    return hashesByLabel;
   }
 
   /** Returns the labels that mark the batches of {@code load} as completed. */

@@ -55,7 +55,7 @@ final class FeedOracle {
 
   /** A site has got a file's receipt, which was written between those two positions. */
   private record Statement(
-      int file, String key, Position earliest, Position latest, boolean isKeyUncertain) {}
+      int file, String key, Position earliest, Position latest, boolean isUnconfirmed) {}
 
   private static final class FileState {
     final Position firstPosition;
@@ -151,9 +151,14 @@ final class FeedOracle {
               || (!isGained
                   && rivals.stream()
                       .anyMatch(rival ->
-                          !rival.isKeyUncertain && !hasUncertainOrder(state.firstPosition, rival)));
+                          !rival.isUnconfirmed && !hasUncertainOrder(state.firstPosition, rival)));
       boolean isUncertain = !isOutdated && (isKeyUncertain || !rivals.isEmpty());
       String stored = itemsByKey.get(key);
+      Position latest = isGained ? state.version.position : state.firstPosition;
+      if (stored == null || stored.equals(receipt.getValue()) || !(isOutdated || isUncertain)) {
+        // Whether or not the write commits.
+        statements.add(new Statement(file, key, state.firstPosition, latest, true));
+      }
       if (stored != null && (isOutdated || isUncertain)) {
         isReported |= isUncertain && !stored.equals(receipt.getValue());
       } else if (committed == null || committed.contains(receipt.getValue())) {
@@ -165,7 +170,6 @@ final class FeedOracle {
         state.appliedReceipts.add(receipt);
       }
       if (committed == null && (isKeyUncertain || !hasGrown || !isUncertain)) {
-        Position latest = isGained ? state.version.position : state.firstPosition;
         statements.add(new Statement(file, key, state.firstPosition, latest, isKeyUncertain));
         if (!isKeyUncertain) {
           state.earlierKeys.add(key);

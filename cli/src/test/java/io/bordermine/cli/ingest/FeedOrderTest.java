@@ -158,6 +158,28 @@ class FeedOrderTest extends FeedFixture {
     assertBaskets(isCommitted ? "jam\ntea" : "tea\ntea");
   }
 
+  @Test
+  void olderFileUndoesNoWriteWhoseReplyWasLost() throws Exception {
+    addFile("correction.csv", CORRECTION, 20);
+    try (var proxy = new InterceptingProxy(sites.getUrl())) {
+      connectTo(proxy.getUrl());
+      proxy.setDelayedRequests(InterceptingProxy::isWrite);
+      try (DirectoryFeed feed = openFeed(" --replace")) {
+        assertContains("correction.csv: waiting", loadFiles(feed));
+      }
+      assertEquals(200, proxy.deliverDelayedRequests().getFirst());
+    }
+    connectTo(sites.getUrl());
+    addFile("export.csv", EXPORT, 10);
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      runPass(feed, 0);
+      Files.writeString(directory.resolve("in/correction.csv"), "a,2024-03-01,3,oat\n", APPEND);
+      assertContains("export.csv: rejected", runPass(feed, 30));
+      assertContains("correction.csv: done", runPass(feed, 30));
+    }
+    assertBaskets("jam\ntea\noat");
+  }
+
   /** The site stores no batch for a file whose receipts it has. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
