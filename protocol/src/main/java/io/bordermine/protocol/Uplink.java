@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -201,7 +202,7 @@ public final class Uplink {
     private final int parentIndex;
     private final int failureCount;
     private final long startNanos = runtime.loop().nanoTime();
-    private final Map<Long, Request> sharedTasks = new LruMap<>(SHARED_TASK_CAPACITY);
+    private final Map<Long, Supplier<Request>> sharedTasks = new LruMap<>(SHARED_TASK_CAPACITY);
     private final Connection connection;
     private LinkState state;
 
@@ -268,7 +269,10 @@ public final class Uplink {
           connection.close();
         }
       } else if (message.hasSharedTask()) {
-        sharedTasks.put(message.getSharedTask().getSharedTaskId(), message.getSharedTask());
+        Request task = message.getSharedTask();
+        // Parsed itemsets take ten times their encoded size, and each copy has its own links.
+        sharedTasks.put(
+            task.getSharedTaskId(), task.hasLookup() ? () -> parseSharedTask(bytes) : () -> task);
       } else if (message.hasRequest()
           && message.getRequest().getTaskCase() == Request.TaskCase.TASK_NOT_SET) {
         deliverWithSharedTask(message.getRequest());
@@ -293,8 +297,16 @@ public final class Uplink {
       return wasSlow;
     }
 
+    private static Request parseSharedTask(byte[] message) {
+      try {
+        return DownstreamMessage.parseFrom(message).getSharedTask();
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException("cannot parse a shared task again", e);
+      }
+    }
+
     private void deliverWithSharedTask(Request request) {
-      Request task = sharedTasks.get(request.getSharedTaskId());
+      Supplier<Request> task = sharedTasks.get(request.getSharedTaskId());
       if (task == null) {
         request
             .getRangesList()
@@ -304,7 +316,9 @@ public final class Uplink {
       } else {
         listener.onMessage(
             this,
-            DownstreamMessage.newBuilder().setRequest(task.toBuilder().mergeFrom(request)).build());
+            DownstreamMessage.newBuilder()
+                .setRequest(task.get().toBuilder().mergeFrom(request))
+                .build());
       }
     }
 

@@ -439,9 +439,13 @@ public final class ResultWorkspace {
       reserveBytes(byteCount + Math.min(byteCount, MAX_PARQUET_BUFFER_BYTES));
     }
 
-    /** A table above the budget is analyzed alone. */
+    /**
+     * A table above the budget is analyzed alone. Its estimate then needs no margin, which is at
+     * least a quarter; see journal/decisions/memory-account.md.
+     */
     private void reserveBytes(long byteCount) {
-      tableBytes.resizeWithExcess(byteCount, tableMemory.getCapacity());
+      long capacity = tableMemory.getCapacity();
+      tableBytes.resizeWithExcess(byteCount - Math.max(0, byteCount - capacity) / 4, capacity);
     }
 
     @Override
