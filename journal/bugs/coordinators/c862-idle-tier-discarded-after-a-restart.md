@@ -1,8 +1,10 @@
-# C862: an idle tier is discarded after packed site processes restart
+# C862: an idle tier was discarded after packed site processes restarted
 
 **Found by** the work on the [deep plan's size](../../decisions/count-ahead-depth.md). After the coordinator and site processes with six copies each had restarted, the leader discarded the tier for 0.005% because "the tiers exceed their budget", and built it again.
-That happened in four starts of one snapshot, whenever no query used the tier in its first 5 s. Answers stay right.
+That happened in four starts of one snapshot, whenever no query used the tier in its first 5 s.
 
-**Cause,** only read from the code. `MemoryBudget` learns its process's number of copies when its share is updated. A copy that registered early therefore reports too small a capacity until its next update.
+**Cause,** read from the code. `MemoryBudget` learned its process's number of copies only when its share was updated. A copy that started early therefore reported too small a capacity.
 
-**Open,** without an attempt or a test.
+**Fix.** The process registers all its copies before it starts one, and the budget reads their number each time.
+
+**Test.** `PackedCopiesTest.capacityIncludesTheCopiesThatStartLater` failed with a fixed number of copies. The restart of that snapshot was not repeated.

@@ -12,4 +12,7 @@ idle parent needs the process's limit at the coordinator, which assumes 1,048,57
 **Failed attempt** (b5bf4d7b, undone). When a site refused a fork's first step, the parent was lowered in place. That answered this query. But the independent test showed that a hopeless
 query then filled the process with the warm tier's new itemsets, and the next writes discarded that tier (5 of 8 runs). Another attempt must undo the steps of a refused lowering.
 
+**A third option, by reading.** A fork could share its parent's charge while both are at one position. But the first write then separates them above the limit, and the refused refresh may be the warm tier's.
+The [eviction of scoped tiers](../../decisions/site-account.md) does not help, because the parent is active.
+
 **Test.** `PackedCopiesTest.forkWithoutNewItemsetsIsAccepted` is expected to fail.

@@ -6,8 +6,6 @@
 
 **Cause.** The new build did not fit beside the old tier. Only idle tiers were evicted, and a watch never leaves its tier idle.
 
-It is open.
-
 **Undone attempt** (b5bf4d7b). A build for which a query waits also evicts a tier in use that it covers, if that tier is due for a rebuild or obsolete itemsets have stopped a step.
 It does not while a site is behind the build, or the tier has the vector of an unreachable site.
 
@@ -15,4 +13,8 @@ It does not while a site is behind the build, or the tier has the vector of an u
 
 **Why it was undone.** The independent test showed that a fork inherits the evidence that every site answers. Beside a paused site, it evicted a watched tier, and warm queries lost their exact answers.
 
-**Test.** `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted`, in place and with a fork, is expected to fail.
+**Fix.** Only a build from the empty plan, of which every site has counted a step, evicts a largely obsolete tier in use. A fork or a predicted build that needs that memory is replaced by such a cautious build.
+
+**Cost.** That build takes a step for each level, and the evicted tier's other queries wait for it or build their own.
+
+**Tests.** `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted`, in place and with a fork, which was expected to fail. `buildThatAPausedSiteBlocksEvictsNoTierInUse` has the case that undid the first attempt, and failed without the condition on the sites.
