@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
@@ -32,6 +33,16 @@ class BatchReaderTest {
   private final AtomicLong nanoTime = new AtomicLong();
   private final MemoryAccount account = new MemoryAccount(32L * MAX_BODY_BYTES);
   private final BatchReader reader = new BatchReader(32L * MAX_BODY_BYTES, account, nanoTime::get);
+
+  /** Expected to fail: a lone parser runs even if counts and items leave it no heap. */
+  @Test
+  void loneBatchWaitsForAFullAccount() throws Exception {
+    account.createBudget(0).setUsedBytes(account.getCapacityBytes());
+    assertEquals(
+        MAX_BODY_BYTES / 2,
+        readText(new ByteArrayInputStream(LARGEST_BODY), -1).summary().basketCount());
+    abort("known bug C1108: the largest batch is parsed beside a full account");
+  }
 
   @Test
   void refusesAnExcessiveContentLengthWithoutReading() throws IOException {

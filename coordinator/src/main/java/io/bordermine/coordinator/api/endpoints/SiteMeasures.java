@@ -16,12 +16,12 @@ import io.bordermine.core.analysis.MeasureSource;
 import io.bordermine.core.analysis.SizeProfiles;
 import io.javalin.http.Context;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Gatherers;
 
 /**
  * Asks the sites for the extra measures of a retained answer, at its cut. {@code onIdle} runs
@@ -39,6 +39,9 @@ record SiteMeasures(
   private static final int MAX_VALUED_ITEMSETS = ExtraMeasures.MAX_SORTED_ITEMSETS;
 
   private static final int MAX_PROFILED_ITEMS = 20_000;
+
+  /** About the size of a request's names. A site parses them into up to ten times as much. */
+  private static final long MAX_CHUNK_BYTES = 4 << 20;
 
   /** The heap of an itemset's names and sums, or of an item's profile. */
   static final long BYTES_PER_ROW = 600;
@@ -88,9 +91,19 @@ record SiteMeasures(
   /** Returns at least one chunk. */
   private List<List<List<String>>> splitChunks(List<List<String>> itemsets, int size) {
     RequestMemory.of(context).reserveRows(BYTES_PER_ROW * itemsets.size());
-    return itemsets.isEmpty()
-        ? List.of(List.of())
-        : itemsets.stream().gather(Gatherers.windowFixed(size)).toList();
+    List<List<List<String>>> chunks = new ArrayList<>();
+    int start = 0;
+    long byteCount = 0;
+    for (int index = 0; index < itemsets.size(); index++) {
+      if (index - start == size || byteCount >= MAX_CHUNK_BYTES) {
+        chunks.add(itemsets.subList(start, index));
+        start = index;
+        byteCount = 0;
+      }
+      byteCount += itemsets.get(index).stream().mapToLong(name -> name.length() + 2).sum();
+    }
+    chunks.add(itemsets.subList(start, itemsets.size()));
+    return chunks;
   }
 
   private QueryEngine.ItemsetCounts fetchMeasure(
