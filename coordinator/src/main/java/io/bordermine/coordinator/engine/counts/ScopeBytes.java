@@ -4,11 +4,10 @@ import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Divides the heap of each mapping among the tiers that share it, such as those of one level. */
 public final class ScopeBytes {
-  private final Map<ItemMapping, Integer> userCounts = new IdentityHashMap<>();
+  private final IdentityHashMap<ItemMapping, Integer> userCounts = new IdentityHashMap<>();
 
   public ScopeBytes(List<SearchSpace> spaces) {
     for (SearchSpace space : spaces) {
