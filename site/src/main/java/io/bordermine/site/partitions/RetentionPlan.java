@@ -5,7 +5,6 @@ import io.bordermine.core.ErrorCode;
 import io.bordermine.site.log.format.RecordHeader;
 import io.bordermine.site.log.wire.Transition;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,14 +39,11 @@ public record RetentionPlan(Transition transition, DayRange range) {
         inserts.size(), inserts.stream().mapToLong(log.index::countRemainingBaskets).sum());
   }
 
-  /**
-   * Reinserts the dates that an insert writes to, so that it is decided with all their keys.
-   * Returns the reinserted batches.
-   */
-  static List<RecordHeader> reinsertWrittenDates(
+  /** Reinserts the dates that an insert writes to, so that it is decided with all their keys. */
+  static void reinsertWrittenDates(
       PartitionLog log, String batchId, int epochDay, InsertOptions options) throws IOException {
     if (options.dryRun() || !log.index.hasRetainedBatches()) {
-      return List.of();
+      return;
     }
     DayRange overwritten = options.load() == null ? null : options.load().range();
     List<DayRange> ranges =
@@ -57,35 +53,13 @@ public record RetentionPlan(Transition transition, DayRange range) {
             .distinct()
             .mapToObj(day -> overwritten == null ? DayRange.of(day) : overwritten)
             .toList();
-    List<RecordHeader> reinserted = new ArrayList<>();
     for (DayRange range : ranges) {
-      if (log.index.findRetainedInserts(range.firstDay(), range.lastDay(), 1).length > 0) {
+      while (log.index.findRetainedInserts(range.firstDay(), range.lastDay(), 1).length > 0) {
         // The group may have purged one of them.
         log.flushRecords();
-        List<RecordHeader> inserts =
-            LongStream.of(
-                    log.index.findRetainedInserts(
-                        range.firstDay(), range.lastDay(), Integer.MAX_VALUE))
-                .mapToObj(log.index::getHeader)
-                .toList();
-        appendTransitions(log, inserts, Transition.TRANSITION_REINSERT);
-        reinserted.addAll(inserts);
+        var _ = new RetentionPlan(Transition.TRANSITION_REINSERT, range).applyTo(log);
+        log.flushRecords();
       }
-    }
-    return reinserted;
-  }
-
-  /** Makes the transitions durable in groups, so that the rest of the write sees them. */
-  static void appendTransitions(PartitionLog log, List<RecordHeader> inserts, Transition transition)
-      throws IOException {
-    for (int start = 0; start < inserts.size(); start += MAX_BATCHES_PER_GROUP) {
-      log.flushRecords();
-      inserts.stream()
-          .skip(start)
-          .limit(MAX_BATCHES_PER_GROUP)
-          .filter(insert -> !log.index.isExpiredAt(insert.getSequence(), Long.MAX_VALUE))
-          .forEach(insert -> log.addTransition(insert, transition));
-      log.flushRecords();
     }
   }
 

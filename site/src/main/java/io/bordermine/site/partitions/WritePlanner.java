@@ -83,17 +83,7 @@ public final class WritePlanner {
     return fences.runUnlessRefused(
         conditions.fence(),
         batchId,
-        () -> {
-          List<RecordHeader> reinserted =
-              RetentionPlan.reinsertWrittenDates(log, batchId, epochDay, options);
-          try {
-            return decideInsert(batchId, request, epochDay, datedByArrival, options, conditions);
-          } catch (BordermineException e) {
-            // The operator has yet to choose between a reinsertion and a purge.
-            RetentionPlan.appendTransitions(log, reinserted, Transition.TRANSITION_RETAIN);
-            throw e;
-          }
-        });
+        () -> decideInsert(batchId, request, epochDay, datedByArrival, options, conditions));
   }
 
   private WriteResult decideInsert(
@@ -104,6 +94,7 @@ public final class WritePlanner {
       InsertOptions options,
       WriteConditions conditions)
       throws IOException {
+    RetentionPlan.reinsertWrittenDates(log, batchId, epochDay, options);
     FencedWrites.InsertExecutor executor =
         chosen -> {
           var plan = new InsertPlan(log, batchId, request, epochDay, datedByArrival, chosen);

@@ -212,9 +212,8 @@ class ReceiptWriter {
     Receipt stored = window.get(key);
     List<Tombstone> voids = tombstones.stream().filter(other -> other.key().equals(key)).toList();
     if (receipt.itemMask() == 0) {
-      if (window.remove(key) != null || voids.isEmpty()) {
-        tombstones.add(new Tombstone(key, stored != null, receipt.batchId()));
-      }
+      boolean matched = window.remove(key) != null || voids.stream().anyMatch(Tombstone::matched);
+      tombstones.add(new Tombstone(key, matched, receipt.batchId()));
     } else if (stored == null
         ? voids.isEmpty() || voids.stream().anyMatch(Tombstone::matched)
         : stored.itemMask() != receipt.itemMask()) {
