@@ -15,7 +15,7 @@ SITE_URL = "https://north.invalid"
 class Cluster:
     """A coordinator that numbers its site tokens, and a site that records what it receives."""
 
-    def __init__(self, token, query_url=COORDINATOR_URL):
+    def __init__(self, token, query_url=COORDINATOR_URL, other_query_urls=()):
         self.received_tokens = []
         self.revoked_tokens = set()
         self.exchange_error = None
@@ -24,7 +24,8 @@ class Cluster:
             headers={"Authorization": f"Bearer {token}"},
             transport=httpx.MockTransport(self.handle_request),
         )
-        self.nodes = SiteNodes(http, [SITE_URL], 0, "north", SiteTokens(http, token, [query_url]))
+        tokens = SiteTokens(http, token, [query_url, *other_query_urls])
+        self.nodes = SiteNodes(http, [SITE_URL], 0, "north", tokens)
 
     def handle_request(self, request):
         if request.url.host == "north.invalid":
@@ -36,6 +37,8 @@ class Cluster:
         assert (request.method, request.url.path) == ("POST", "/v1/site-tokens/north")
         if self.exchange_error:
             return create_error(*self.exchange_error)
+        if request.url.host == "revoked.invalid":
+            return httpx.Response(200, json={"token": "revoked"})
         self.exchange_count += 1
         return httpx.Response(200, json={"token": f"site-{self.exchange_count}"})
 
@@ -55,6 +58,13 @@ def test_token_is_exchanged_once_and_again_after_a_refusal(token):
     cluster.list_partitions()
     cluster.list_partitions()
     assert cluster.received_tokens == ["site-1", "site-1", "site-2", "site-2"]
+
+
+def test_refused_token_is_replaced_at_another_coordinator():
+    cluster = Cluster(LOADER, "https://revoked.invalid", [COORDINATOR_URL])
+    cluster.revoked_tokens.add("revoked")
+    cluster.list_partitions()
+    assert cluster.received_tokens == ["revoked", "site-1"]
 
 
 def test_token_of_that_site_needs_no_coordinator():

@@ -30,6 +30,7 @@ class SiteTokens:
         self._coordinator_addresses = {httpx.URL(url).netloc for url in query_urls}
         self._coordinators = NodeGroup(http, query_urls, 0, has_leader=True)
         self._tokens_by_site: dict[str, str] = {}
+        self._signer_indexes_by_site: dict[str, int] = {}
         # Until then no exchange is attempted, and sites get the own token.
         self._fallback_end = time.monotonic()
 
@@ -60,7 +61,8 @@ class SiteTokens:
 
     def discard_token(self, site: str) -> bool:
         """Forget a refused token, whose signer may be revoked. Return whether another can exist."""
-        self._tokens_by_site.pop(site, None)
+        if self._tokens_by_site.pop(site, None):
+            self._coordinators.avoid_node(self._signer_indexes_by_site[site])
         return self._is_administrator or len(self._sites) > 1
 
     def _exchange_token(self, site: str) -> str:
@@ -80,6 +82,7 @@ class SiteTokens:
                 ) from error
             self._fallback_end = time.monotonic() + _FALLBACK_SECONDS
             return self._own_token
+        self._signer_indexes_by_site[site] = self._coordinators.preferred_index
         token = self._tokens_by_site[site] = str(reply["token"])
         return token
 

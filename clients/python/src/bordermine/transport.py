@@ -69,7 +69,12 @@ class NodeGroup:
         self._has_leader = has_leader
         self._urls = [httpx.URL(url).join("/") for url in urls]
         self.retry_seconds = retry_seconds
-        self._preferred_index = 0
+        self.preferred_index = 0
+
+    def avoid_node(self, index: int) -> None:
+        """Start later requests at the next node, unless they have left that of ``index``."""
+        if self.preferred_index == index:
+            self.preferred_index = (index + 1) % len(self._urls)
 
     def fetch_bytes(
         self,
@@ -122,7 +127,7 @@ class NodeGroup:
         deadline = 0.0
         max_deadline = time.monotonic() + (retry_seconds or math.inf)
         health_timeout = _INITIAL_HEALTH_TIMEOUT_SECONDS if check_health else None
-        url_index = self._preferred_index
+        url_index = self.preferred_index
         headers: dict[str, str] = {}
         urls_without_copy: set[httpx.URL] = set()
         while True:
@@ -141,7 +146,7 @@ class NodeGroup:
                         delay += int(retry_after) if retry_after.isdecimal() else 0
                         raise _parse_error_response(response)
                     if (node_url := response.url.join("/")) in self._urls:
-                        self._preferred_index = self._urls.index(node_url)
+                        self.preferred_index = self._urls.index(node_url)
                     for value in read_response(response):
                         failure_count = 0
                         yield value

@@ -181,6 +181,19 @@ final class NodeGroup {
     }
   }
 
+  int getPreferredIndex() {
+    return preferredIndex;
+  }
+
+  /**
+   * Starts later requests at the next node, unless they have already left that of {@code index}.
+   */
+  void avoidNode(int index) {
+    if (preferredIndex == index) {
+      preferredIndex = (index + 1) % urls.size();
+    }
+  }
+
   private void preferNode(URI url) {
     int index = urls.indexOf(url);
     if (index >= 0) {

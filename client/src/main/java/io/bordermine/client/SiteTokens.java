@@ -29,10 +29,12 @@ final class SiteTokens {
   private final List<String> sites;
   private final List<URI> coordinatorUrls;
   private final NodeGroup coordinators;
-  private final Map<String, String> tokensBySite = new ConcurrentHashMap<>();
+  private final Map<String, SiteToken> tokensBySite = new ConcurrentHashMap<>();
 
   /** Until then no exchange is attempted, and sites get {@link #ownToken}. */
   private volatile long fallbackEndNanos = System.nanoTime();
+
+  private record SiteToken(String text, int signerIndex) {}
 
   /** No coordinator has replied, and the request may be repeated. */
   static final class UnavailableException extends BordermineException {
@@ -64,9 +66,9 @@ final class SiteTokens {
           "site %s requires a token that names it, or an administrator token, but the token is for %s%s"
               .formatted(site, role, sites.contains("") ? "" : " at other sites"));
     }
-    String token = tokensBySite.get(site);
+    SiteToken token = tokensBySite.get(site);
     if (token != null) {
-      return token;
+      return token.text;
     }
     if (knowsCoordinators(nodeUrls)) {
       return System.nanoTime() - fallbackEndNanos < 0 ? ownToken : exchangeToken(site);
@@ -85,7 +87,10 @@ final class SiteTokens {
    * {@link #selectToken} may now return another one.
    */
   boolean discardToken(String site) {
-    tokensBySite.remove(site);
+    SiteToken refused = tokensBySite.remove(site);
+    if (refused != null) {
+      coordinators.avoidNode(refused.signerIndex);
+    }
     return isAdministrator() || sites.size() > 1;
   }
 
@@ -110,7 +115,7 @@ final class SiteTokens {
               () -> request,
               IDLE_TIMEOUT,
               body -> Json.MAPPER.readTree(body.readAllBytes()).path("token").asString());
-      tokensBySite.put(site, token);
+      tokensBySite.put(site, new SiteToken(token, coordinators.getPreferredIndex()));
       return token;
     } catch (BordermineException e) {
       boolean isUnsupported =

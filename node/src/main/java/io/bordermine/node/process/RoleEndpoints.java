@@ -97,7 +97,8 @@ record RoleEndpoints(
           new SettingsApi(services.settings(), router).registerRoutes(routes);
           new UpgradeApi(services.engine(), services.settings(), router, processSource)
               .registerRoutes(routes);
-          new SiteTokenApi(credentials, services.settings(), router).registerRoutes(routes);
+          new SiteTokenApi(credentials, network, services.settings(), router)
+              .registerRoutes(routes);
         },
         services::getNotReadyReason,
         services.settings()::getClusterVersion);

@@ -6,6 +6,7 @@ import io.bordermine.coordinator.state.SettingsService;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.Validation;
+import io.bordermine.runtime.Network;
 import io.bordermine.runtime.security.Credentials;
 import io.bordermine.runtime.security.Token;
 import io.bordermine.server.Access;
@@ -23,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * the cluster version is known, any coordinator replies, also without a majority.
  */
 public record SiteTokenApi(
-    @Nullable Credentials credentials, SettingsService settings, LeaderRouter router) {
+    @Nullable Credentials credentials,
+    Network network,
+    SettingsService settings,
+    LeaderRouter router) {
   /** Nodes of earlier versions refuse site tokens. */
   private static final int SITE_TOKEN_VERSION = 6;
 
@@ -44,17 +48,23 @@ public record SiteTokenApi(
       throw new BordermineException(
           ErrorCode.PERMISSION_DENIED, "the token is already for site " + site + " alone");
     }
-    if (settings.getClusterVersion() < SITE_TOKEN_VERSION) {
+    if (!permitsSiteTokens()) {
       // The refusal makes a client send its own token, so it must not come from outdated state.
       if (router.redirectToLeader(context)) {
         return;
       }
       ClientConnection.of(context).awaitResult(settings.readSettings());
     }
-    if (settings.getClusterVersion() < SITE_TOKEN_VERSION) {
+    if (!permitsSiteTokens()) {
       throw new BordermineException(
           ErrorCode.PRECONDITION_FAILED, "site tokens need `bordermine cluster finalize-upgrade`");
     }
     context.json(Map.of("token", credentials.signSiteToken(token.restrictToSite(site))));
+  }
+
+  /** The network has the version of the data directory, which a restart knows without a leader. */
+  private boolean permitsSiteTokens() {
+    return Math.max(network.getClusterVersion(), settings.getClusterVersion())
+        >= SITE_TOKEN_VERSION;
   }
 }
