@@ -16,7 +16,7 @@ A site timed only its log's syncs and writes, and probed only a disk that had al
 | The idle probe overwrites, and only the probe after a failure allocates | A full disk still stores epochs and serves reads. The two results tell "full" from "cannot store". |
 | The probe has a thread of its own | The blocked calls of other sites can occupy the process's disk pool. Timing the wait for that pool would count 150 recoveries as a stall. |
 | A background write that may only lack space starts a probe, and does not count itself | A compaction that does not fit would move the copy between equally full nodes every few seconds. I first judged by the free space alone, which a quota does not show; two simulated tests of full disks then lost their idle spare. |
-| Only the log's syncs make a disk *slow* | I first counted all syncs. `SlowDiskTest.equallySlowDisksKeepTheirRoles` then saw a failover, because one node reached three slow syncs earlier. |
+| Only the log's syncs make a disk *slow* | I first counted all syncs. `SlowDiskTest.equallySlowDisksKeepTheirRoles` then saw a failover, because one node reached three slow syncs earlier. I then still let a fast probe end the condition. The independent test had a disk that overwrote fast and appended in 6 s, which was never replaced ([C1052](../bugs/sites/c1052-probe-hides-a-slow-log.md)). |
 | 10 s between idle probes | 1,800 nodes on one test machine make 180 syncs a second. The protocol below does not depend on the interval. |
 
 ## The epoch change

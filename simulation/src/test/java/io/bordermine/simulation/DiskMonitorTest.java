@@ -105,6 +105,25 @@ class DiskMonitorTest {
   }
 
   @Test
+  void fastProbesHideNoSlowLog() throws IOException {
+    startMonitor();
+    try (Disk.File file = disk.open("file")) {
+      machine
+          .getDisk()
+          .scheduleFault(
+              0,
+              () -> {
+                runSeconds(6);
+                assertTrue(health.isSlow());
+              });
+      file.sync();
+    }
+    runSeconds(15);
+    assertTrue(health.isSlow());
+    assertEquals(Optional.empty(), health.findProblem());
+  }
+
+  @Test
   void failedReadMarksTheDiskUntilAProbeButTheEndOfAFileDoesNot() throws IOException {
     startMonitor();
     try (Disk.File file = disk.open("file")) {

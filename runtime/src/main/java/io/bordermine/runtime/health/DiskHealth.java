@@ -23,6 +23,10 @@ public final class DiskHealth {
 
   private final EventLoop clock;
   private final Map<CallKind, Calls> callsByKind = new EnumMap<>(CallKind.class);
+
+  /** Only a sync of the log is their progress: a disk may overwrite fast, but append slowly. */
+  private final Calls logChanges = new Calls();
+
   private volatile Runnable failureListener = () -> {};
   private @Nullable String failure;
   private boolean isProbeRequested;
@@ -34,8 +38,6 @@ public final class DiskHealth {
     READ,
     WRITE,
     SYNC,
-    /** A sync that clients wait for. Only these make the disk slow. */
-    LOG_SYNC,
     /** Also a sync of the directory, which returns at once if that is unchanged. */
     METADATA
   }
@@ -43,19 +45,28 @@ public final class DiskHealth {
   private static final class Calls {
     final SequencedSet<RunningCall> running = new LinkedHashSet<>();
     long progressNanos;
+
+    void addCall(RunningCall call) {
+      progressNanos = running.isEmpty() ? call.startNanos : progressNanos;
+      running.add(call);
+    }
+
+    boolean isStalled(long nowNanos) {
+      return !running.isEmpty() && nowNanos - progressNanos > STALL_DURATION.toNanos();
+    }
   }
 
   /** Closing it records that the call has returned. */
   public final class RunningCall implements AutoCloseable {
     private final CallKind kind;
+    private final boolean changesLog;
     private final Calls calls;
     private final long startNanos = clock.nanoTime();
 
-    private RunningCall(CallKind kind) {
+    private RunningCall(CallKind kind, boolean changesLog) {
       this.kind = kind;
-      calls =
-          callsByKind.computeIfAbsent(
-              kind == CallKind.LOG_SYNC ? CallKind.SYNC : kind, _ -> new Calls());
+      this.changesLog = changesLog;
+      calls = callsByKind.computeIfAbsent(kind, _ -> new Calls());
     }
 
     @Override
@@ -74,12 +85,17 @@ public final class DiskHealth {
     failureListener = listener;
   }
 
-  public synchronized RunningCall startCall(CallKind kind) {
-    var call = new RunningCall(kind);
-    if (call.calls.running.isEmpty()) {
-      call.calls.progressNanos = call.startNanos;
+  public RunningCall startCall(CallKind kind) {
+    return startCall(kind, false);
+  }
+
+  /** Clients wait for the calls with {@code isOnLog}, so only those make the disk slow. */
+  synchronized RunningCall startCall(CallKind kind, boolean isOnLog) {
+    var call = new RunningCall(kind, isOnLog && kind != CallKind.READ);
+    call.calls.addCall(call);
+    if (call.changesLog) {
+      logChanges.addCall(call);
     }
-    call.calls.running.add(call);
     return call;
   }
 
@@ -87,16 +103,16 @@ public final class DiskHealth {
   private synchronized long endCall(RunningCall call) {
     long nowNanos = clock.nanoTime();
     long durationNanos = nowNanos - call.startNanos;
-    if (durationNanos < SLOW_CALL_DURATION.toNanos()) {
-      boolean isSync = call.kind == CallKind.SYNC || call.kind == CallKind.LOG_SYNC;
-      consecutiveSlowCount = isSync ? 0 : consecutiveSlowCount;
-    } else if (call.kind == CallKind.LOG_SYNC) {
-      boolean hasStalled = nowNanos - call.calls.progressNanos > STALL_DURATION.toNanos();
+    if (call.changesLog && call.kind == CallKind.SYNC) {
+      int slowCount =
+          durationNanos > STALL_DURATION.toNanos() ? MIN_SLOW_SYNC_COUNT : consecutiveSlowCount + 1;
       consecutiveSlowCount =
-          hasStalled
-              ? MIN_SLOW_SYNC_COUNT
-              : Math.min(MIN_SLOW_SYNC_COUNT, consecutiveSlowCount + 1);
+          durationNanos < SLOW_CALL_DURATION.toNanos()
+              ? 0
+              : Math.min(MIN_SLOW_SYNC_COUNT, slowCount);
+      logChanges.progressNanos = nowNanos;
     }
+    logChanges.running.remove(call);
     call.calls.running.remove(call);
     call.calls.progressNanos = nowNanos;
     return durationNanos;
@@ -139,15 +155,12 @@ public final class DiskHealth {
   public synchronized boolean isBlocked() {
     long nowNanos = clock.nanoTime();
     return hasCallOlderThan(CALL_TIMEOUT)
-        || callsByKind.values().stream()
-            .anyMatch(calls ->
-                !calls.running.isEmpty()
-                    && nowNanos - calls.progressNanos > STALL_DURATION.toNanos());
+        || callsByKind.values().stream().anyMatch(calls -> calls.isStalled(nowNanos));
   }
 
-  /** Returns whether the last syncs of the log were slow. */
+  /** Returns whether the last syncs of the log were slow, or its changes have stalled. */
   public synchronized boolean isSlow() {
-    return consecutiveSlowCount >= MIN_SLOW_SYNC_COUNT;
+    return consecutiveSlowCount >= MIN_SLOW_SYNC_COUNT || logChanges.isStalled(clock.nanoTime());
   }
 
   /** Returns whether only a probe can show that the disk works. */

@@ -3,7 +3,6 @@ package io.bordermine.runtime.health;
 import io.bordermine.runtime.Cancellable;
 import io.bordermine.runtime.Disk;
 import io.bordermine.runtime.NodeRuntime;
-import io.bordermine.runtime.health.DiskHealth.CallKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -49,7 +48,7 @@ public final class DiskMonitor implements Cancellable {
     this.probesEachTick = probesEachTick;
     health = new DiskHealth(runtime.loop());
     this.runtime = monitorRuntime(runtime);
-    logDisk = new MonitoredDisk(runtime.disk(), health, CallKind.LOG_SYNC, !probesEachTick);
+    logDisk = new MonitoredDisk(runtime.disk(), health, true, !probesEachTick);
   }
 
   public DiskHealth getHealth() {
@@ -63,7 +62,7 @@ public final class DiskMonitor implements Cancellable {
 
   /** Does the same for another directory of the node. */
   public NodeRuntime monitorRuntime(NodeRuntime other) {
-    return other.withDisk(new MonitoredDisk(other.disk(), health, CallKind.SYNC, !probesEachTick));
+    return other.withDisk(new MonitoredDisk(other.disk(), health, false, !probesEachTick));
   }
 
   /** Returns the disk for the writes that clients wait for. */

@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
  * @param toleratesQuota whether a failure to extend a file counts as a lack of space, whatever the
  *     free space
  */
-record MonitoredDisk(Disk disk, DiskHealth health, CallKind syncKind, boolean toleratesQuota)
+record MonitoredDisk(Disk disk, DiskHealth health, boolean isLog, boolean toleratesQuota)
     implements Disk {
   private interface Call<T> {
     T run() throws IOException;
@@ -31,7 +31,7 @@ record MonitoredDisk(Disk disk, DiskHealth health, CallKind syncKind, boolean to
   /** A compaction or a checkpoint may not fit where the log still does, so a probe decides. */
   private <T> T runCall(CallKind kind, Call<T> call, BooleanSupplier mayLackSpace)
       throws IOException {
-    try (var _ = health.startCall(kind)) {
+    try (var _ = health.startCall(kind, isLog)) {
       return call.run();
     } catch (EOFException | ClosedChannelException | NoSuchFileException e) {
       // These tell of a file or of its caller, and not of the disk.
@@ -142,7 +142,7 @@ record MonitoredDisk(Disk disk, DiskHealth health, CallKind syncKind, boolean to
 
     @Override
     public void sync() throws IOException {
-      disk.runAction(disk.syncKind, file::sync);
+      disk.runAction(CallKind.SYNC, file::sync);
     }
 
     @Override
