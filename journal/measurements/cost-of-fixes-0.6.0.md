@@ -26,3 +26,8 @@ Each bug's file has its own cost. These wait for an operator, where 0.5.0 went o
 - Answers after a loss of the coordinators' disks, until each absent site returns or is [named](../decisions/accepting-a-loss.md).
 
 The independent test of the rolling upgrade from 0.5.0 measured a longest pause of writes of 1.27 s, and up to 4.2 s with faults on shared cores.
+
+## The accounts and disk checks at size
+
+The question for separate machines: with full-size sites at their documented heaps, on real disks and links, do the memory accounts, the checks of disk health or the site tokens refuse, evict or fail over in an ordinary day?
+One machine holds only about four such sites. 64 sites on 14 machines answer it for the sites, and multiplied sites for the leader.
