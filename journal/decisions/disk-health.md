@@ -35,9 +35,10 @@ A site timed only its log's syncs and writes, and probed only a disk that had al
 | A member outside the pair need not store the epoch, if both copies are members of every reported epoch and no loss is accepted | That is what a failover stores. The leader still waits until it has *begun* to store, because only then has it stopped serving. |
 | Its log ranks last if its partner has all that either may have served | A failed primary often has a longer, unsent tail, and a failed replica a higher committed record. Without the rule it was chosen again. |
 | A failed primary omits the records that it never sent from its answer | It reads a record before it sends it, so a fault of the reads always leaves such a tail. Beside a restarted replica, that log was required. |
+| Two nodes whose disks both *stall* do not replace each other, and a node probes its disk when a peer's stalls | With syncs of 6 s on all disks, each counted as blocked for one second in six, and left every change ([C1053](../bugs/sites/c1053-stalling-disks-abandon-every-epoch.md)) |
 | A process reports the last epoch that it *attempted* | The abandoned write may still reach the disk, and a spare must not join the epoch that it has left |
 
-Nothing stored changes. Release 0.5.0 ignores the new fields: as a survey's leader it waits for every disk, as before.
+Nothing stored changes. Release 0.5.0 ignores the new fields: as a survey's leader it waits for every disk, as before, so nobody leaves its survey.
 
 ## What the simulation lacked
 

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * disk does not count as blocked while it completes other calls of the same kind. Thread-safe.
  */
 public final class DiskHealth {
+  static final Duration STALL_DURATION = Duration.ofSeconds(5);
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration SLOW_CALL_DURATION = Duration.ofSeconds(1);
   private static final int MIN_SLOW_SYNC_COUNT = 3;
-  private static final Duration STALL_DURATION = Duration.ofSeconds(5);
   private static final String BLOCKED_PROBLEM = "its calls block";
 
   private final EventLoop clock;
@@ -131,7 +131,7 @@ public final class DiskHealth {
     }
   }
 
-  synchronized void requestProbe() {
+  public synchronized void requestProbe() {
     isProbeRequested = true;
   }
 
@@ -167,7 +167,11 @@ public final class DiskHealth {
   synchronized boolean takeProbeRequest() {
     boolean wasRequested = isProbeRequested;
     isProbeRequested = false;
-    return wasRequested || failure != null || hasCallOlderThan(SLOW_CALL_DURATION);
+    return wasRequested || failure != null;
+  }
+
+  synchronized boolean hasOverdueCall() {
+    return hasCallOlderThan(SLOW_CALL_DURATION);
   }
 
   private boolean hasCallOlderThan(Duration age) {

@@ -92,6 +92,11 @@ public final class DiskMonitor implements Cancellable {
     return !hasFailedOverwrite && !health.isBlocked();
   }
 
+  /** Returns whether the disk may soon count as blocked, also between two calls that do. */
+  public boolean isStalling() {
+    return health.hasOverdueCall() || lastSyncNanos > DiskHealth.STALL_DURATION.toNanos();
+  }
+
   /** Returns the duration of the last probe's sync, or of the running probe if that is longer. */
   public Duration getSyncDuration() {
     if (health.findProblem().isPresent()) {
@@ -119,7 +124,10 @@ public final class DiskMonitor implements Cancellable {
     }
     ticksWithoutProbe.incrementAndGet();
     if (probeStartNanos.isEmpty()
-        && (--ticksUntilProbe <= 0 || probesEachTick || health.takeProbeRequest())) {
+        && (--ticksUntilProbe <= 0
+            || probesEachTick
+            || health.takeProbeRequest()
+            || isStalling())) {
       ticksUntilProbe = IDLE_PROBE_TICK_COUNT;
       probeStartNanos = OptionalLong.of(runtime.loop().nanoTime());
       // Blocked calls of other nodes of the process may occupy every thread of the disk executor.

@@ -214,6 +214,13 @@ public final class EpochState {
     }
   }
 
+  public void onStalling(boolean stalling) {
+    if (own.getStalling() != stalling) {
+      own.setStalling(stalling);
+      advance();
+    }
+  }
+
   public void onLogRead(long generation, long length, long committed) {
     requirePhase(Phase.READING_LOG);
     own.setGeneration(generation).setLength(length).setCommitted(committed).setPhase(Phase.JOINED);
@@ -296,10 +303,12 @@ public final class EpochState {
   /** Leaving a survey fails it, which helps only if the next one need not wait for this disk. */
   private boolean mustStayInSurvey() {
     return findSurveyLeader()
-        .map(NodeState::getChange)
-        .filter(change -> change.getStep() != Step.COMPLETE)
-        .filter(change ->
-            (surveyorId != own.getProcessId() && isOptional(own.getProcessId(), change))
+        .filter(leader -> leader.getChange().getStep() != Step.COMPLETE)
+        .filter(leader ->
+            // A leader of release 0.5.0 reports no attempt, and waits for every disk.
+            leader.getAttemptedEpoch() == 0
+                || (surveyorId != own.getProcessId()
+                    && isOptional(own.getProcessId(), leader.getChange()))
                 || !isOptionalInNextSurvey())
         .isPresent();
   }

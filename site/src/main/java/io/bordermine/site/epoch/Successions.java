@@ -76,10 +76,12 @@ final class Successions {
   boolean hasBetterPair(NodeState own, NodeState partner) {
     NodeState failed = own.getDisk() == DiskCondition.FAILED ? own : partner;
     return failed.getDisk() == DiskCondition.FAILED
+        && !areBothStalling(own, partner)
         && failed.getGeneration() <= Math.min(own.getGeneration(), partner.getGeneration())
         && peers.listConnected().stream()
             .filter(peer ->
                 peer.getPhase() != Phase.RECOVERING && peer.getDisk() != DiskCondition.FAILED)
+            .filter(peer -> !areBothStalling(failed, peer))
             .anyMatch(peer ->
                 Epochs.containsMember(Epochs.listOtherMembers(own.getEpoch()), peer.getMember()));
   }
@@ -91,8 +93,14 @@ final class Successions {
                 peer.getPhase() != Phase.RECOVERING && peer.getDisk() != DiskCondition.FAILED)
             .filter(
                 peer -> Epochs.containsMember(own.getEpoch().getMembersList(), peer.getMember()))
+            .filter(peer -> !areBothStalling(own, peer))
             .count()
         >= Epochs.PAIR_SIZE;
+  }
+
+  /** A change of epoch needs many syncs, and gains nothing between such disks. */
+  private static boolean areBothStalling(NodeState first, NodeState second) {
+    return first.getStalling() && second.getStalling();
   }
 
   static long getPartnerId(NodeState own) {
@@ -135,7 +143,10 @@ final class Successions {
 
   private boolean shouldReplace(NodeState partner, NodeState spare, NodeState own) {
     int condition = partner.getDiskValue();
-    return (condition > own.getDiskValue() && condition > spare.getDiskValue())
+    return (condition > own.getDiskValue()
+            && condition > spare.getDiskValue()
+            && !areBothStalling(partner, own)
+            && !areBothStalling(partner, spare))
         || directives.requestsHandover(partner.getMember(), own.getEpoch());
   }
 
@@ -148,10 +159,14 @@ final class Successions {
     if (own.getProcessId() != epoch.getPrimaryProcess() || replica.isEmpty()) {
       return Optional.empty();
     }
+    // Reads wait for the change, so a stalling pair only admits a spare that may replace a copy.
+    boolean isStalling = own.getStalling() || replica.get().getStalling();
     Optional<NodeState> spare = findSpare(own).or(() -> findCandidate(epoch));
     boolean admitsSpare = spare.filter(candidate -> !isSpareOf(candidate, epoch)).isPresent();
     boolean dropsMember =
-        Epochs.listOtherMembers(epoch).stream().anyMatch(member -> shouldDrop(member, epoch));
+        !isStalling
+            && Epochs.listOtherMembers(epoch).stream()
+                .anyMatch(member -> shouldDrop(member, epoch));
     if (!admitsSpare && !dropsMember && !(epoch.getMigrated() && directives.isReceived())) {
       return Optional.empty();
     }
@@ -188,7 +203,8 @@ final class Successions {
 
   private Optional<NodeState> findCandidate(SiteEpoch epoch) {
     return peers.listConnected().stream()
-        .filter(peer -> peer.getCaughtUp() && peer.getDisk() != DiskCondition.FAILED)
+        .filter(peer ->
+            peer.getCaughtUp() && !peer.getStalling() && peer.getDisk() != DiskCondition.FAILED)
         .filter(peer -> isAdmissible(peer.getMember(), epoch))
         .min(
             Comparator.comparing(NodeState::getDisk)

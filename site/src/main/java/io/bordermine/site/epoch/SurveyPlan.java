@@ -258,17 +258,25 @@ final class SurveyPlan {
   }
 
   /**
-   * Returns whether the disk of {@code state} fails, and its only partner since its last
-   * reconciliation has every record that either may have served.
+   * Returns whether the disk of {@code state} fails, and another has every record that it may have
+   * served. Since its last reconciliation, it must have had only one partner.
    */
   private boolean isReplaceable(NodeState state) {
     SiteEpoch epoch = state.getEpoch();
     List<SiteMember> pair = List.of(Epochs.getPrimary(epoch), Epochs.getReplica(epoch));
+    // Then any record from that partner is still there, and all others are of this generation.
+    boolean hasPartnerKeptRunning =
+        listParticipants().stream()
+                .filter(other -> Epochs.isInPair(other.getProcessId(), epoch))
+                .count()
+            == Epochs.PAIR_SIZE;
     return state.getDisk() == DiskCondition.FAILED
         && epoch.getNumber() <= Epochs.getReconciledEpoch(state.getGeneration()) + 1
         && Epochs.isInPair(state.getProcessId(), epoch)
         && listParticipants().stream()
-            .filter(partner -> Epochs.containsMember(pair, partner.getMember()))
+            .filter(partner ->
+                Epochs.containsMember(pair, partner.getMember())
+                    || (hasPartnerKeptRunning && partner.getGeneration() == state.getGeneration()))
             .filter(partner -> partner.getDisk() != DiskCondition.FAILED)
             .anyMatch(partner ->
                 holdsCurrentHistory(partner)

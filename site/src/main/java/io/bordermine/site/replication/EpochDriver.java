@@ -328,6 +328,11 @@ final class EpochDriver implements RoleRunner.Listener {
       return;
     }
     applyOutputs();
+    if (epochs.listLivePeers().stream().anyMatch(NodeState::getStalling)) {
+      // The nodes may share their storage, and an idle one would notice that only later.
+      copy.disk().getHealth().requestProbe();
+    }
+    epochs.onStalling(copy.disk().isStalling());
     epochs.onCondition(
         getDiskCondition(),
         copy.disk().canOverwrite() && !copy.state().hasProblem(Source.EPOCH_DISK),

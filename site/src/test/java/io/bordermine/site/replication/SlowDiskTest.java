@@ -4,9 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.protocol.wire.SiteRole;
+import io.bordermine.simulation.DiskFault;
 import io.bordermine.site.SimulatedSite;
 import io.bordermine.site.SimulatedSite.Node;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +54,32 @@ class SlowDiskTest {
       site.simulation.waitFor(write, Duration.ofMillis(200));
       site.runSeconds(1);
     }
+  }
+
+  /** Each sync returns after over 5 s, and the nodes' probes are due at different times. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 1, 2})
+  void idleSiteWhoseDisksStallTogetherKeepsItsEpoch(int healthyIndex) {
+    SimulatedSite site = SimulatedSite.startWithSpare(0);
+    List<Node> nodes = new ArrayList<>(List.of(site.primary, site.replica, site.spare));
+    for (Node node : nodes) {
+      site.runSeconds(3);
+      node.restartWith(_ -> {});
+      site.waitUntil(node.getLog()::isSpare);
+    }
+    site.runSeconds(1);
+    long epoch = site.getPrimary().getLog().getEpoch().getNumber();
+    if (healthyIndex >= 0) {
+      nodes.remove(healthyIndex);
+    }
+    for (int cycle = 0; cycle < 12; cycle++) {
+      nodes.forEach(node -> node.disk.setFault(DiskFault.BLOCKED_SYNCS));
+      site.runSeconds(cycle == 0 ? 16 : 7);
+      assertTrue(site.waitFor(site.getPrimary().confirmRead()), nodes::toString);
+      nodes.forEach(node -> node.disk.setFault(DiskFault.NONE));
+      site.simulation.runFor(Duration.ofMillis(100));
+    }
+    assertEquals(epoch, site.getPrimary().getLog().getEpoch().getNumber());
   }
 
   @Test
