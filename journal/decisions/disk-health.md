@@ -47,6 +47,7 @@ A simulated task was atomic, so a "blocked" sync returned at once with a later c
 | Find | Fix |
 |---|---|
 | Read errors on both copies marked an intact payload as corrupt until the next scrub, 10 minutes later | Missing payloads are read again when the disk recovers |
+| A passing read error of both epoch files counted as their loss. Beside an old disk, the site then waited for a coordinator. | The recovery fails, and is repeated three times |
 | A passing read error made a primary drop its intact last record. Beside a replica with an old disk, a served record was lost. | [L1050](../bugs/sites/l1050-read-error-drops-the-last-record.md) |
 
 `WeakenedRulesTest` no longer found "a failover drops a member" in 3,000 seeds once blocked disks were among the faults of every run. Each seed now runs without and with them.

@@ -22,8 +22,12 @@ final class EpochFiles {
   /** With the prefix of a state file, a page. */
   private static final int SLOT_BYTES = 4088;
 
+  /** A read error may pass, so only a repeated one counts as damage. */
+  private static final int MAX_FAILED_READ_COUNT = 3;
+
   private final Disk disk;
   private final List<StateFile> files;
+  private int failedReadCount;
 
   /** {@code epoch} is null if the file is absent or damaged. */
   private record Slot(StateFile file, @Nullable SiteEpoch epoch, boolean readable) {
@@ -39,7 +43,11 @@ final class EpochFiles {
 
   /** Returns the default instance if the disk has had no epoch, or if both slots are damaged. */
   SiteEpoch readEpoch(SiteSettings settings, long generation) throws IOException {
-    SiteEpoch stored = readOldestFirst().getLast().epoch;
+    List<Slot> slots = readOldestFirst();
+    if (slots.stream().noneMatch(Slot::readable) && ++failedReadCount <= MAX_FAILED_READ_COUNT) {
+      throw new IOException("neither epoch-1 nor epoch-2 is readable");
+    }
+    SiteEpoch stored = slots.getLast().epoch;
     if (stored != null && stored.getNumber() > 0) {
       return stored;
     }
