@@ -8,8 +8,11 @@
 
 **Cause.** A paused file can equal a complete one in every byte, so no check of its content is right. What differs is what happens next.
 
-**Fix.** The receipt of that line is a batch of its own, whose id is stored before it is sent. Each later attempt first expires it, also at a site that the grown file no longer has. So every complete file loads, and a growth takes the line back,
-whichever cell was cut. A repeated transfer, a longer file with the same name and start, does too.
+**Fix.** The receipt of that line is a batch of its own, whose id is stored before it is sent. The id ends with a hash of the receipt. A longer version that lacks that receipt expires the batch once all its checks have passed, also at a site that it no longer has. So every complete file loads, and a growth takes the line back,
+whichever cell was cut. A repeated transfer, a longer file with the same name and start, does too. Without `--replace`, a truncated item still makes the grown file a conflict.
+
+The first version expired the batch at every attempt, before the checks. Its independent test lost a complete last receipt when the growth was refused, saw a complete void applied again, and had a grown file rejected because the site
+had forgotten a corrected version (L1007).
 
 An expiry restores nothing that the batch has replaced. So a line whose key may be truncated only inserts, and the file is rejected where it would replace or void.
 
@@ -29,7 +32,8 @@ is rejected until it has one or `--complete-last-line` is passed; the first fix 
 **Cause.** The unit was the file, with thresholds for its similarity. But a copy does harm only by a receipt whose old content it brings back.
 
 **Fix.** `RejectedText` stores the hashes of the words in each line of a rejected file, or in each parsed receipt if a site has refused it. A later receipt whose items all share a line with its id may be as old as that file.
-It replaces nothing that a file since then has stated, and the history marks it as unconfirmed. A receipt with any other item is new. A file that is no text may have any receipt up to the date of its arrival.
+It replaces nothing that a file since then has stated, and the history marks it as unconfirmed. A receipt with any other item is new. A table that cannot be read as lines may have any receipt up to the date of its arrival.
+At first that held for every binary file, and the independent test stopped a feed's corrections with one `Thumbs.db` (O1008). Those now have no receipts.
 
 | Rejected | Why |
 |---|---|
@@ -39,7 +43,9 @@ It replaces nothing that a file since then has stated, and the history marks it 
 | Limit a file that is no text to files with a similar name | A guess again, and a wrong one is silent |
 
 **Cost.** 4 bytes a word of each rejected file, for a year after it has left the rejected directory. A later file with dates up to its arrival is read once more from its spool, and those hashes once for each million words.
-A correction that only removes an item or changes an amount of a receipt of a rejected file, which a file since then has stated, is rejected with a count. So is every such correction up to that date after a workbook, or a Parquet file that no parser has accepted.
+A correction that only removes an item or changes an amount of a receipt of a rejected file, which a file since then has stated, is rejected with a count. So is every such correction up to that date after a Parquet file, a matrix or a text in another encoding that no parser has accepted.
+
+**What remains of L776.** The text of a rejected workbook or archive, under another name, counts as new. `FeedOrderTest.convertedWorkbookUndoesNoCorrection` is expected to fail.
 
 **Limit.** A copy whose ids or items are rewritten, such as names to codes, shares nothing with the original, and equals a new export. The first fix caught one rewritten column; in place, or under the same name, it still keeps its position.
 
@@ -48,6 +54,8 @@ A correction that only removes an item or changes an amount of a receipt of a re
 `FeedFilesTest`: `growthTakesBack...`, `newReceiptNeedsNoFinalLineBreakAfterAnyKey`, `repeatedTransferTakesBackTheLastLineOfTheInterruptedOne`, `pauseInsideAKeyChangesNoOtherReceipt`.
 `FeedOrderTest`: `repairInACopyUndoesNoCorrection`, `compressedRepairWithFurtherRowsUndoesNoCorrection`, `secondReExportOfARejectedFileApplies`. All have cases that failed before.
 `pauseInsideAKeyChangesNoOtherReceipt` used to require a refusal with an empty site. It now stores the receipt that the truncated key names, and requires that it keeps its items.
+
+`refusedGrowthRemovesNothing`, `growthLeavesACorrectionOfACompleteLastLine` and `strayBinaryFileStopsNoCorrection` have the cases of L1007 and O1008, whose scripts failed before.
 
 `FollowModelTest` used to permit either status in several cases. `FeedOracle` now computes the status of every attempt, and the stored baskets after every pass and kill, from the times, the arrivals and the sites that the attempt has reached.
 Independently of it, each receipt must end as its newest file has it, unless that file is rejected. The truncated id is now 1 instead of 0, which the reader may refuse as a placeholder.

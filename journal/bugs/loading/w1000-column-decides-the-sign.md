@@ -6,12 +6,14 @@
 
 **Cause.** One pattern with a list of currencies told a negative price from a code. `R-5` is both, so each entry of the list refused a code, and each omission counted a return.
 
-**Fix.** The list is gone. In a column of prices or quantities, any text may precede a sign. A column whose last word only classifies prices, such as `Price Zone` or `Cost Center`, has codes.
-There a signed cell is a number only without letters, or beside an unsigned cell with the same letters. Java and Python have the same rule.
+**Fix.** The list is gone. In a column of prices or quantities, any text may precede a sign. A column whose name goes on after the number and its unit, such as `Price Zone` or `Cost Center`, may have codes.
+There a signed cell is a number only if no letter precedes the sign, or beside a plain amount or an unsigned cell with the same letters. Java and Python have the same rule.
 
 **Rejected:** to decide by the other cells alone. A file with one return has none, and two exports with one header would be read differently.
 
-**Cost.** A code such as `A-2` in a column that is named like an amount and ends in no listed word, such as `Price Grid`, is now refused. `--ignore-column` lifts that.
+The first version listed the last words of names with codes instead. Its independent test got 14 of 14 other such names refused, such as `Cost Account` (O1006), and `-5.00 EUR` in `Price List` counted as a sale.
+
+**Cost.** A code such as `A-2` in a column that is just called `Price` is now refused. **Limit.** A file whose only cells in a column such as `Price GTQ` are like `Q-5` equals one with codes.
 
 ## O1001: tables with one reading were refused
 

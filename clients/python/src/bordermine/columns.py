@@ -38,12 +38,14 @@ _NEGATIVE = re.compile(
     r"(?=.*[1-9])([\W_]*[-\u2212\u2013(].*|\D*[-\u2212\u2013(][\W_]*\d.*"
     r"|.*\d ?\W? ?(?<![.,])([-\u2212\u2013]|CR)\D*)"
 )
-# The last word of a name such as Price Zone, which only classifies prices.
-_CODE_NAME = re.compile(
-    r".*(zone|region|area|cent(er|re)|pool|list|book|group|class|category|label|name|code|type"
-    r"|tier|level|band|plan|rule|scheme|segment|model|method|key|\b(id|no|nr|number))"
+# Ends with the number's name or its unit, unlike Price Zone or Cost Center.
+_NUMBER_NAME = re.compile(
+    r".*(price|amount|cost|total|revenue|value|sales|net|gross|paid|each|sold|quantity|qty|units"
+    r"|pieces|pcs|\bcount|\b(per|in|incl|excl?) .+)"
 )
-_OUTSIDE_UNIT = re.compile(r"CR$|[\W\d_]")
+# No code starts with a sign, so the letters after one do not count.
+_OUTSIDE_UNIT = re.compile(r"^[\W_]*[-\u2212\u2013(].*|CR$|[\W\d_]")
+_PLAIN_AMOUNT = re.compile(r"\d+[.,]\d\d")
 
 
 def _split_words(name: Hashable) -> str:
@@ -96,9 +98,11 @@ def _has_negative_number(column: "pd.Series[Any]") -> bool:
     """No cell shows whether ``R-5`` is a number or a code, so the column decides."""
     texts = _list_texts(column)
     signed_texts = set(filter(_NEGATIVE.fullmatch, texts))
-    if not signed_texts or not _CODE_NAME.fullmatch(_split_words(column.name)):
+    if not signed_texts or _NUMBER_NAME.fullmatch(_split_words(str(column.name).split("(")[0])):
         return bool(signed_texts)
-    # R-5 beside R5 is a number in any column.
+    # R-5 beside R5 or 5.00 is a number in any column.
+    if any(map(_PLAIN_AMOUNT.fullmatch, texts)):
+        return True
     units = {_OUTSIDE_UNIT.sub("", t) for t in texts - signed_texts if any(map(str.isdigit, t))}
     return not {"", *units}.isdisjoint(_OUTSIDE_UNIT.sub("", text) for text in signed_texts)
 

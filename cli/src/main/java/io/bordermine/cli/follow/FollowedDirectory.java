@@ -264,7 +264,7 @@ public final class FollowedDirectory implements Closeable {
         : Map.of();
   }
 
-  /** Returns by site the batches that the next attempt must expire before it writes. */
+  /** Returns by site the batches of last lines that a longer version may show to be truncated. */
   public Map<String, String> getUnterminatedBatchIds(FileVersion file) {
     return requireProgress(file).getUnterminatedBatchIds();
   }

@@ -1,8 +1,8 @@
 package io.bordermine.cli.follow;
 
 import io.bordermine.runtime.system.FileDisk;
+import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongIterator;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -107,14 +107,17 @@ public final class ReceiptHistory {
    * receipts may have the times of the current version instead of the inherited ones.
    */
   public void addKeys(
-      FileName name, FileOrder order, boolean mayBeNew, Map<String, Supplier<LongSet>> keysBySite)
+      FileName name,
+      FileOrder order,
+      boolean mayBeNew,
+      Map<String, Supplier<LongCollection>> keysBySite)
       throws IOException {
     Path partial = directory.resolve("keys.tmp");
     try (var output =
         new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(partial)))) {
       output.writeInt(keysBySite.size());
-      for (Map.Entry<String, Supplier<LongSet>> part : keysBySite.entrySet()) {
-        LongSet keys = part.getValue().get();
+      for (Map.Entry<String, Supplier<LongCollection>> part : keysBySite.entrySet()) {
+        LongCollection keys = part.getValue().get();
         output.writeUTF(part.getKey());
         output.writeInt(keys.size());
         for (LongIterator iterator = keys.iterator(); iterator.hasNext(); ) {

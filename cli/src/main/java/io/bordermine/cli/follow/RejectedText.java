@@ -31,6 +31,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -64,24 +65,36 @@ public record RejectedText(Path path) {
     }
   }
 
-  /** Returns the lines of a file that no parser has accepted. */
+  /** Returns the lines of a file that no parser has accepted. A stray binary file has none. */
   public static LineSource createFileSource(Path file, InputSettings settings) {
-    return consumer ->
+    return consumer -> {
+      var mayHaveRows = new AtomicBoolean();
+      try {
         InputFile.readFile(
             file,
             settings,
             input -> {
-              if (input.isParquet()
-                  || settings.matrix() != null
-                  || settings.isStated(ColumnRole.FILL)) {
-                throw new InputException("no line has both an id and an item");
-              }
-              var reader =
-                  new BufferedReader(new InputStreamReader(input.getStream(), UTF_8.newDecoder()));
-              for (String line = readLine(reader); line != null; line = readLine(reader)) {
-                consumer.accept(line);
-              }
+              mayHaveRows.set(
+                  input.isParquet() || new String(input.getHead(), UTF_8).indexOf(0) < 0);
+              readLines(input, settings, consumer);
             });
+      } catch (BordermineException e) {
+        if (mayHaveRows.get() || e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+          throw e;
+        }
+      }
+    };
+  }
+
+  private static void readLines(InputFile input, InputSettings settings, Consumer<String> consumer)
+      throws IOException {
+    if (input.isParquet() || settings.matrix() != null || settings.isStated(ColumnRole.FILL)) {
+      throw new InputException("no line has both an id and an item");
+    }
+    var reader = new BufferedReader(new InputStreamReader(input.getStream(), UTF_8.newDecoder()));
+    for (String line = readLine(reader); line != null; line = readLine(reader)) {
+      consumer.accept(line);
+    }
   }
 
   private static @Nullable String readLine(Reader reader) throws IOException {

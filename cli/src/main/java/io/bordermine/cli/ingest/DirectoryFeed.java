@@ -265,8 +265,12 @@ final class DirectoryFeed implements Closeable {
             directory.getReceiptHistory(), entry.name(), position, loads, options.replace);
     loads.keySet().removeAll(blockedSites);
     boolean isFirstAttempt = order.isFirstAttempt();
-    SentBatches sentBatches = order.createSentBatches();
-    sentBatches.readEarlierBatches(loads.keySet());
+    var sentBatches =
+        new SentBatches(
+            directory.getReceiptHistory(),
+            entry.name(),
+            position,
+            options.replace ? loads.keySet() : Set.of());
     order.markSupersededReceipts();
     for (RejectedFile rejected :
         options.replace ? directory.listRejectedFiles(entry) : List.<RejectedFile>of()) {
@@ -282,13 +286,25 @@ final class DirectoryFeed implements Closeable {
             site -> {
               // A site that has passed its probe may only be slow.
               SiteRequests sender = outages.hasFailed(site) ? requests : probes;
-              expireUnterminatedBatch(site, batchIds.get(site), sender);
-              sentBatches.markAppliedReceipts(site, sender);
+              if (loads.get(site) instanceof ReceiptLoad load) {
+                load.resolveUnterminatedBatch(batchIds.get(site));
+                sentBatches.markAppliedReceipts(load, sender);
+              }
               requireNonNull(loads.get(site)).checkWrites(sender);
             });
     if (selectRefusals(failures).isEmpty()) {
-      List<String> checkedSites =
-          loads.keySet().stream().filter(site -> !failures.containsKey(site)).toList();
+      failures.putAll(
+          SiteRequests.runAtSites(
+              listCheckedSites(loads, failures),
+              site -> {
+                if (loads.get(site) instanceof ReceiptLoad load) {
+                  load.expireTruncatedBatch(requests);
+                }
+              }));
+    }
+    if (selectRefusals(failures).isEmpty()) {
+      List<String> checkedSites = listCheckedSites(loads, failures);
+      order.recordPlannedBatches(checkedSites, entry.size());
       for (String site : checkedSites) {
         batchIds.compute(
             site,
@@ -296,7 +312,6 @@ final class DirectoryFeed implements Closeable {
                 loads.get(site) instanceof ReceiptLoad load ? load.getUnterminatedBatchId() : null);
       }
       directory.writeUnterminatedBatchIds(entry, batchIds);
-      order.recordPlannedBatches(checkedSites);
       failures.putAll(
           SiteRequests.runAtSites(
               checkedSites, site -> requireNonNull(loads.get(site)).sendWrites(requests)));
@@ -347,20 +362,9 @@ final class DirectoryFeed implements Closeable {
     }
   }
 
-  /** Takes back what a last line without a line break has added, before the file is read anew. */
-  private static void expireUnterminatedBatch(
-      String site, @Nullable String batchId, SiteRequests requests) {
-    if (batchId == null) {
-      return;
-    }
-    try {
-      requests.sendRequest(sender -> sender.expireBatch(site, batchId));
-    } catch (BordermineException e) {
-      // The batch was never stored, or another one has its receipt too.
-      if (e.getCode() != ErrorCode.NOT_FOUND && e.getCode() != ErrorCode.BATCH_CONFLICT) {
-        throw e;
-      }
-    }
+  private static List<String> listCheckedSites(
+      Map<String, SiteLoad> loads, Map<String, BordermineException> failures) {
+    return loads.keySet().stream().filter(site -> !failures.containsKey(site)).toList();
   }
 
   private static BordermineException explainRefusal(

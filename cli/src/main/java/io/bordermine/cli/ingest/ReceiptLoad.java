@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,9 +59,10 @@ final class ReceiptLoad extends SiteLoad {
   /** The basket of a last line without a line break, or -1. It is a batch of its own. */
   private int unterminatedBasket = -1;
 
-  /** The voids that an earlier attempt has applied. */
-  private final BitSet appliedVoids = new BitSet();
+  /** The baskets that an earlier attempt has applied, and that are not sent. */
+  private final BitSet applied = new BitSet();
 
+  private @Nullable String truncatedBatchId;
   private boolean hasUncertainLastKey;
   private @Nullable String unterminatedBatchId;
   private boolean refusesReplacements;
@@ -103,23 +105,65 @@ final class ReceiptLoad extends SiteLoad {
     }
   }
 
-  /** The site's version of the receipt is this one, or a later correction. */
+  /** The site has this version of the receipt, unless another writer has changed it since. */
   void markApplied(int basket) {
-    appliedVoids.set(basket, spool.voids().get(basket));
+    applied.set(basket);
     markSuperseded(basket, false);
   }
 
-  /** Returns the planned batches by id, except a void that the next attempt would take back. */
-  Map<String, Partition> listLastingBatches() {
-    return batches.stream()
-        .filter(batch ->
-            !(batch.id.equals(unterminatedBatchId) && spool.voids().get(unterminatedBasket)))
-        .collect(Collectors.toMap(Batch::id, Batch::content));
+  Map<String, Partition> listBatches() {
+    return batches.stream().collect(Collectors.toMap(Batch::id, Batch::content));
   }
 
-  /** Returns the id of the last line's batch, if {@link #checkWrites} has planned one. */
+  /**
+   * Names the batch of the last line. {@code earlierId} is that of an earlier attempt or version,
+   * and ends with the hash of its receipt. That line was truncated if the file lacks the receipt.
+   */
+  void resolveUnterminatedBatch(@Nullable String earlierId) {
+    boolean hasEarlierReceipt = false;
+    for (Partition partition : partitions) {
+      if (earlierId != null && !hasEarlierReceipt) {
+        hasEarlierReceipt =
+            SentBatches.hashReceipts(this, partition)
+                .contains(
+                    HexFormat.fromHexDigitsToLong(
+                        earlierId.substring(earlierId.lastIndexOf('.') + 1)));
+      }
+      if (unterminatedBasket >= 0 && partition.baskets().contains(unterminatedBasket)) {
+        long hash =
+            SentBatches.hashReceipts(this, partition.withBaskets(IntList.of(unterminatedBasket)))
+                .getLong(1);
+        String suffix = "." + HexFormat.of().toHexDigits(hash);
+        unterminatedBatchId =
+            earlierId != null && earlierId.endsWith(suffix) ? earlierId : createBatchId() + suffix;
+      }
+    }
+    truncatedBatchId = hasEarlierReceipt ? null : earlierId;
+  }
+
   @Nullable String getUnterminatedBatchId() {
     return unterminatedBatchId;
+  }
+
+  @Nullable String getTruncatedBatchId() {
+    return truncatedBatchId;
+  }
+
+  /** Takes back what a truncated line has added, and plans the writes anew. */
+  void expireTruncatedBatch(SiteRequests requests) {
+    String batchId = truncatedBatchId;
+    if (batchId == null) {
+      return;
+    }
+    try {
+      requests.sendRequest(client -> client.expireBatch(site, batchId));
+    } catch (BordermineException e) {
+      // The batch was never stored, or another one has its receipt too.
+      if (e.getCode() != ErrorCode.NOT_FOUND && e.getCode() != ErrorCode.BATCH_CONFLICT) {
+        throw e;
+      }
+    }
+    checkWrites(requests);
   }
 
   /** Returns whether a replacement or void was skipped because its key may be truncated. */
@@ -219,6 +263,12 @@ final class ReceiptLoad extends SiteLoad {
   }
 
   private void sendBatches(SiteRequests requests, boolean dryRun) {
+    for (Partition partition : applied.isEmpty() ? List.<Partition>of() : partitions) {
+      counts.addCount(
+          partition.date(),
+          LoadCounts.Outcome.PRESENT,
+          spool.countBaskets(filterBaskets(partition, applied::get).baskets()));
+    }
     for (Map.Entry<Partition, WriteReply> skipped : supersededReplies) {
       counts.addSkipped(skipped.getKey().date(), skipped.getValue());
       counts.addCount(
@@ -257,7 +307,7 @@ final class ReceiptLoad extends SiteLoad {
 
   private List<Batch> planPartition(Load load, Partition input, SiteRequests requests) {
     Partition whole =
-        appliedVoids.isEmpty() ? input : filterBaskets(input, basket -> !appliedVoids.get(basket));
+        applied.isEmpty() ? input : filterBaskets(input, basket -> !applied.get(basket));
     if (unterminatedBasket < 0 || !whole.baskets().contains(unterminatedBasket)) {
       return planBatches(load, whole, requests);
     }
@@ -267,8 +317,12 @@ final class ReceiptLoad extends SiteLoad {
       // No other load is a repeat of a named batch, so each keeps its receipt from the expiry.
       Partition last = whole.withBaskets(IntList.of(unterminatedBasket));
       for (Batch batch : planBatches(load.withNamedBatches(), last, requests)) {
-        unterminatedBatchId = batch.id;
-        planned.add(batch);
+        planned.add(
+            new Batch(
+                Objects.requireNonNull(unterminatedBatchId),
+                batch.load,
+                batch.content,
+                batch.exchanges));
       }
     }
     return planned;

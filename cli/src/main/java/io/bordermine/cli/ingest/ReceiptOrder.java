@@ -12,6 +12,7 @@ import io.bordermine.core.ErrorCode;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -228,25 +229,25 @@ record ReceiptOrder(
     return !hasGrown() && !history.hasOwnKeys(name, order);
   }
 
-  SentBatches createSentBatches() {
-    return new SentBatches(history, name, order, loads);
-  }
-
   /**
    * Call it between the checks and the writes of {@code sites}. A write whose reply is lost is not
    * applied again, so no older file may replace it meanwhile.
    */
-  void recordPlannedBatches(Collection<String> sites) throws IOException {
-    Map<String, Supplier<LongSet>> newKeys = new HashMap<>();
-    Map<String, Supplier<LongSet>> earlierKeys = new HashMap<>();
+  void recordPlannedBatches(Collection<String> sites, long fileSize) throws IOException {
+    Map<String, Supplier<LongCollection>> newKeys = new HashMap<>();
+    Map<String, Supplier<LongCollection>> earlierKeys = new HashMap<>();
     loads.forEach((site, load) -> {
       var planned = new BitSet();
-      load.listLastingBatches()
+      load.listBatches()
           .values()
           .forEach(batch -> batch.baskets().forEach((int basket) -> planned.set(basket)));
+      String truncatedId = load.getTruncatedBatchId();
+      if (sites.contains(site) && truncatedId != null) {
+        newKeys.put(SentBatches.formatWithdrawalLabel(site, truncatedId), LongSet::of);
+      }
       if (sites.contains(site) && !planned.isEmpty()) {
         IntPredicate isEarlier = load.earlierBaskets::get;
-        newKeys.putAll(SentBatches.listContentHashes(load));
+        newKeys.putAll(SentBatches.listContentHashes(load, fileSize));
         newKeys.put(
             UNCONFIRMED_PREFIX + site, () -> listKeys(load, isEarlier.negate().and(planned::get)));
         earlierKeys.put(
@@ -258,8 +259,8 @@ record ReceiptOrder(
 
   /** Call it before the file's progress names {@code sites}. */
   void recordLoads(Collection<String> sites, boolean isFirstAttempt) throws IOException {
-    Map<String, Supplier<LongSet>> newKeys = new HashMap<>();
-    Map<String, Supplier<LongSet>> earlierKeys = new HashMap<>();
+    Map<String, Supplier<LongCollection>> newKeys = new HashMap<>();
+    Map<String, Supplier<LongCollection>> earlierKeys = new HashMap<>();
     loads.forEach((site, load) -> {
       boolean isLoaded = sites.contains(site);
       if (isLoaded || isFirstAttempt) {
@@ -282,7 +283,8 @@ record ReceiptOrder(
   }
 
   private void addKeys(
-      Map<String, Supplier<LongSet>> newKeys, Map<String, Supplier<LongSet>> earlierKeys)
+      Map<String, Supplier<LongCollection>> newKeys,
+      Map<String, Supplier<LongCollection>> earlierKeys)
       throws IOException {
     if (newKeys.isEmpty()) {
       return;
@@ -313,7 +315,7 @@ record ReceiptOrder(
     return baskets;
   }
 
-  static long computeKey(ReceiptLoad load, Partition partition, int basket) {
+  static long computeKey(SiteLoad load, Partition partition, int basket) {
     LocalDate date = partition.date();
     return load.spool.getCell(SpooledInput.ID_HASH, basket)
         + DATE_MULTIPLIER * (date == null ? Long.MIN_VALUE : date.toEpochDay());

@@ -7,16 +7,18 @@ import io.bordermine.cli.sites.SiteRequests;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -26,65 +28,67 @@ import java.util.function.Supplier;
  * second time would undo what another writer has corrected since.
  */
 final class SentBatches {
-  /** In the history, joins a site and a batch id. */
+  /** In the history, joins a site, a batch id and the size of the file's version. */
   private static final String SEPARATOR = "/";
 
-  /** Before those, marks a batch whose site has completed the attempt. */
+  /** Before a site and a batch id, marks a batch whose site has completed the attempt. */
   private static final String COMPLETED_PREFIX = "=";
 
-  private final ReceiptHistory history;
-  private final FileName name;
-  private final FileOrder order;
-  private final Map<String, ReceiptLoad> loads;
+  /** Likewise marks the batch of a truncated line, which no longer counts. */
+  private static final String WITHDRAWN_PREFIX = "-";
 
-  /** By site and batch id, the baskets that an earlier attempt had with equal content. */
-  private final Map<String, Map<String, IntList>> earlierBatches = new HashMap<>();
+  /** {@code hashes} has the key and the content of each receipt in turn. */
+  private record SentBatch(String id, long fileSize, LongList hashes) {}
 
-  private final Set<String> earlierLabels = new HashSet<>();
+  private final Map<String, List<SentBatch>> batchesBySite = new HashMap<>();
+  private final Set<String> labels = new HashSet<>();
 
-  SentBatches(
-      ReceiptHistory history, FileName name, FileOrder order, Map<String, ReceiptLoad> loads) {
-    this.history = history;
-    this.name = name;
-    this.order = order;
-    this.loads = loads;
-  }
-
-  void readEarlierBatches(Collection<String> sites) throws IOException {
-    Map<String, Long2IntMap> basketsBySite = new HashMap<>();
+  /** Reads what the earlier attempts and versions of a file have sent to {@code sites}. */
+  SentBatches(ReceiptHistory history, FileName name, FileOrder order, Collection<String> sites)
+      throws IOException {
     history.readOwnKeys(
         name,
         order,
         label -> {
-          earlierLabels.add(label);
-          String[] fields = label.split(SEPARATOR, 2);
-          ReceiptLoad load = loads.get(fields[0]);
-          if (load == null || fields.length == 1 || !sites.contains(load.site)) {
+          labels.add(label);
+          String[] fields = label.split(SEPARATOR, -1);
+          if (fields.length < 3 || !sites.contains(fields[0])) {
             return null;
           }
-          Long2IntMap baskets = basketsBySite.computeIfAbsent(load.site, _ -> indexContents(load));
-          IntList sent = new IntArrayList();
-          earlierBatches.computeIfAbsent(load.site, _ -> new HashMap<>()).put(fields[1], sent);
-          return (hash, _) -> {
-            if (baskets.containsKey(hash)) {
-              sent.add(baskets.get(hash));
-            }
-          };
+          var batch = new SentBatch(fields[1], Long.parseLong(fields[2]), new LongArrayList());
+          batchesBySite.computeIfAbsent(fields[0], _ -> new ArrayList<>()).add(batch);
+          return (hash, _) -> batch.hashes.add(hash);
         });
   }
 
-  /** Asks {@code site} for each batch whose outcome is unknown. Sites may run concurrently. */
-  void markAppliedReceipts(String site, SiteRequests requests) {
-    ReceiptLoad load = loads.get(site);
-    earlierBatches
-        .getOrDefault(site, Map.of())
-        .forEach((batchId, baskets) -> {
-          if (load != null
-              && (earlierLabels.contains(COMPLETED_PREFIX + site + SEPARATOR + batchId)
-                  || isCommitted(site, batchId, requests))) {
-            baskets.forEach(load::markApplied);
-          }
-        });
+  /**
+   * Marks each receipt that equals the file's last applied version of it. Asks the site for each
+   * batch whose outcome is unknown. Sites may run concurrently.
+   */
+  void markAppliedReceipts(ReceiptLoad load, SiteRequests requests) {
+    Long2LongMap contentsByKey = new Long2LongOpenHashMap();
+    for (SentBatch batch :
+        batchesBySite.getOrDefault(load.site, List.of()).stream()
+            .sorted(Comparator.comparingLong(SentBatch::fileSize))
+            .toList()) {
+      boolean isWithdrawn = labels.contains(formatWithdrawalLabel(load.site, batch.id));
+      if (isWithdrawn
+          || labels.contains(COMPLETED_PREFIX + load.site + SEPARATOR + batch.id)
+          || isCommitted(load.site, batch.id, requests)) {
+        for (int index = 0; index < batch.hashes.size(); index += 2) {
+          contentsByKey.put(
+              batch.hashes.getLong(index), isWithdrawn ? 0 : batch.hashes.getLong(index + 1));
+        }
+      }
+    }
+    for (Partition partition : contentsByKey.isEmpty() ? List.<Partition>of() : load.partitions) {
+      LongList hashes = hashReceipts(load, partition);
+      for (int index = 0; index < hashes.size(); index += 2) {
+        if (contentsByKey.get(hashes.getLong(index)) == hashes.getLong(index + 1)) {
+          load.markApplied(partition.baskets().getInt(index / 2));
+        }
+      }
+    }
   }
 
   private static boolean isCommitted(String site, String batchId, SiteRequests requests) {
@@ -100,40 +104,42 @@ final class SentBatches {
   }
 
   /** Returns the hashes of the planned batches of {@code load}, by their labels in the history. */
-  static Map<String, Supplier<LongSet>> listContentHashes(ReceiptLoad load) {
-    Map<String, Supplier<LongSet>> hashesByLabel = new HashMap<>();
-    load.listLastingBatches()
+  static Map<String, Supplier<LongCollection>> listContentHashes(ReceiptLoad load, long fileSize) {
+    Map<String, Supplier<LongCollection>> hashesByLabel = new HashMap<>();
+    load.listBatches()
         .forEach((batchId, content) ->
             hashesByLabel.put(
-                load.site + SEPARATOR + batchId,
-                () ->
-                    LongOpenHashSet.toSet(
-                        content
-                            .baskets()
-                            .intStream()
-                            .mapToLong(basket -> hashContent(load, content, basket)))));
+                load.site + SEPARATOR + batchId + SEPARATOR + fileSize,
+                () -> hashReceipts(load, content)));
     return hashesByLabel;
   }
 
   /** Returns the labels that mark the batches of {@code load} as completed. */
   static Collection<String> listCompletionLabels(ReceiptLoad load) {
-    return load.listLastingBatches().keySet().stream()
+    return load.listBatches().keySet().stream()
         .map(batchId -> COMPLETED_PREFIX + load.site + SEPARATOR + batchId)
         .toList();
   }
 
-  private static Long2IntMap indexContents(ReceiptLoad load) {
-    Long2IntMap baskets = new Long2IntOpenHashMap();
-    for (Partition partition : load.partitions) {
-      partition
-          .baskets()
-          .forEach((int basket) -> baskets.put(hashContent(load, partition, basket), basket));
-    }
-    return baskets;
+  static String formatWithdrawalLabel(String site, String batchId) {
+    return WITHDRAWN_PREFIX + site + SEPARATOR + batchId;
   }
 
-  private static long hashContent(ReceiptLoad load, Partition partition, int basket) {
-    return HashCommon.murmurHash3(ReceiptOrder.computeKey(load, partition, basket))
-        + load.spool.getCell(SpooledInput.ITEM_HASH, basket);
+  /** Returns the key and the content of each receipt in turn. The content includes the key. */
+  static LongList hashReceipts(SiteLoad load, Partition partition) {
+    LongList hashes = new LongArrayList();
+    for (Partition batch : load.spool.splitBatches(partition)) {
+      List<String> lines = load.spool.decodeLines(batch.baskets());
+      for (int index = 0; index < lines.size(); index++) {
+        int basket = batch.baskets().getInt(index);
+        long key = ReceiptOrder.computeKey(load, partition, basket);
+        hashes.add(key);
+        // The hash of the items omits the hour, which the line has.
+        hashes.add(
+            HashCommon.murmurHash3(key + lines.get(index).hashCode())
+                + load.spool.getCell(SpooledInput.ITEM_HASH, basket));
+      }
+    }
+    return hashes;
   }
 }

@@ -291,7 +291,7 @@ class FeedFilesTest extends FeedFixture {
       delimiter = '|',
       textBlock =
           """
-          site,date,receipt,item~a,2024-03-01,1,ja | m | ''
+          site,date,receipt,item~a,2024-03-01,1,ja | m | ' --replace'
           site,date,receipt,item,status~a,2024-03-01,7,rye,OK~a,2024-03-01,1,jam,VO | ID | ' --where=status!=VOID'
           """)
   void growthTakesBackAnyOtherTruncatedCell(String rows, String rest, String options)
@@ -369,6 +369,75 @@ class FeedFilesTest extends FeedFixture {
       assertContains("paused.csv: waiting", loadFiles(feed));
     }
     assertEquals(List.of(), sites.readBaskets());
+  }
+
+  /** Each part of the text is loaded before the next is written. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          site,date,item,receipt~@tea,1~@rye,10~#@jam,1#2~                                 | tea~rye~jam
+          site,date,item,receipt~@jam,1#2~#@jam,1~                                         | jam~jam
+          site,date,receipt,item,quantity~@2,fig,1~#@2,fig,-1~#@2,fig,1~                   | fig
+          site,date,receipt,item,price~@1,tea,2.5#0~                                       | tea
+          """)
+  void grownFileHasOnlyItsLastVersionOfEachReceipt(String parts, String baskets)
+      throws IOException {
+    List<String> texts =
+        List.of(parts.replace('~', '\n').replace("@", "a,2024-03-01,").split("#", -1));
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("sales.csv", texts.getFirst());
+      loadFiles(feed);
+      for (String text : texts.subList(1, texts.size())) {
+        assertContains("sales.csv: done", growFile(feed, text));
+      }
+    }
+    assertBaskets(baskets.replace('~', '\n'));
+  }
+
+  private String growFile(DirectoryFeed feed, String text) throws IOException {
+    Files.writeString(directory.resolve("in/done/sales.csv"), text, APPEND);
+    runPass(feed, 30);
+    return loadFiles(feed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\na,2024-03-01,2,oat\n"})
+  void refusedGrowthRemovesNothing(String rest) throws IOException {
+    try (DirectoryFeed feed = openFeed("")) {
+      addFile("sales.csv", ROWS + "a,2024-03-01,2,rye");
+      addFile("other.csv", HEADER + "a,2024-03-01,9,jam\n");
+      loadFiles(feed);
+      assertContains("sales.csv: rejected", growFile(feed, rest + "a,2024-03-01,9,fig\n"));
+    }
+    assertBaskets("tea\nrye\njam");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --replace"})
+  void growthLeavesACorrectionOfACompleteLastLine(String options) throws IOException {
+    try (DirectoryFeed feed = openFeed(options)) {
+      addFile("sales.csv", HEADER + "a,2024-03-01,2,rye");
+      loadFiles(feed);
+      writeFile("manual.csv", HEADER + "a,2024-03-01,2,jam\n");
+      runCommand("ingest manual.csv --replace");
+      assertContains("sales.csv: done", growFile(feed, "\na,2024-03-01,3,oat\n"));
+    }
+    assertBaskets("jam\noat");
+  }
+
+  @Test
+  void growthRepeatsNoVoidAndRestoresNoExpiredDate() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("sales.csv", QUANTITY_HEADER + "a,2024-03-01,1,tea,1\na,2024-03-01,9,jam,0");
+      loadFiles(feed);
+      runCommand("expire --date=2024-03-01");
+      writeFile("manual.csv", HEADER + "a,2024-03-01,9,rye\n");
+      runCommand("ingest manual.csv");
+      assertContains("sales.csv: done", growFile(feed, "\na,2024-03-02,2,oat,1\n"));
+    }
+    assertBaskets("rye\noat");
   }
 
   @Test

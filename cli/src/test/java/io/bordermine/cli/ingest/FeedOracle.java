@@ -62,8 +62,8 @@ final class FeedOracle {
     final long firstSize;
     final Set<String> earlierKeys = new HashSet<>();
 
-    /** The keys and items that a site has got from it, and must not get again. */
-    final Set<Map.Entry<String, String>> appliedReceipts = new HashSet<>();
+    /** By key, the items that a site has last got from it, and must not get again. */
+    final Map<String, String> appliedItems = new HashMap<>();
 
     final Set<String> loadedSites = new HashSet<>();
     Version version;
@@ -146,8 +146,9 @@ final class FeedOracle {
       boolean isKeyUncertain = isLast && state.version.isLastKeyUncertain;
       boolean isGained = hasGrown && !state.earlierKeys.contains(key);
       List<Statement> rivals = listRivals(file, key, state.firstPosition);
+      boolean isApplied = receipt.getValue().equals(state.appliedItems.get(key));
       boolean isOutdated =
-          state.appliedReceipts.contains(receipt)
+          isApplied
               || (!isGained
                   && rivals.stream()
                       .anyMatch(rival ->
@@ -155,19 +156,22 @@ final class FeedOracle {
       boolean isUncertain = !isOutdated && (isKeyUncertain || !rivals.isEmpty());
       String stored = itemsByKey.get(key);
       Position latest = isGained ? state.version.position : state.firstPosition;
-      if (stored == null || stored.equals(receipt.getValue()) || !(isOutdated || isUncertain)) {
+      if (!isApplied
+          && (stored == null
+              || stored.equals(receipt.getValue())
+              || !(isOutdated || isUncertain))) {
         // Whether or not the write commits.
         statements.add(new Statement(file, key, state.firstPosition, latest, true));
       }
-      if (stored != null && (isOutdated || isUncertain)) {
-        isReported |= isUncertain && !stored.equals(receipt.getValue());
+      if (isApplied || (stored != null && (isOutdated || isUncertain))) {
+        isReported |= isUncertain && !receipt.getValue().equals(stored);
       } else if (committed == null || committed.contains(receipt.getValue())) {
         storeReceipt(key, receipt.getValue(), file + (isLast ? ".last" : ""));
         state.unterminatedReceipt = isLast ? receipt : state.unterminatedReceipt;
       }
       if (receipt.getValue().equals(itemsByKey.get(key))
           && (committed == null || !receipt.getValue().equals(stored))) {
-        state.appliedReceipts.add(receipt);
+        state.appliedItems.put(key, receipt.getValue());
       }
       if (committed == null && (isKeyUncertain || !hasGrown || !isUncertain)) {
         statements.add(new Statement(file, key, state.firstPosition, latest, isKeyUncertain));
@@ -182,10 +186,13 @@ final class FeedOracle {
   /** A site keeps a batch whose receipt has replaced that of another. */
   private void expireUnterminatedReceipt(int file, FileState state, String site) {
     Map.Entry<String, String> receipt = state.unterminatedReceipt;
-    if (receipt == null || !receipt.getKey().startsWith(site)) {
+    if (receipt == null
+        || !receipt.getKey().startsWith(site)
+        || receipt.getValue().equals(state.version.itemsByKey.get(receipt.getKey()))) {
       return;
     }
     state.unterminatedReceipt = null;
+    state.appliedItems.remove(receipt.getKey());
     Set<String> batches = requireNonNull(batchesByKey.get(receipt.getKey()));
     if (batches.size() == 1 || !receipt.getValue().equals(itemsByKey.get(receipt.getKey()))) {
       batches.remove(file + ".last");

@@ -35,10 +35,10 @@ public enum ColumnKind {
   private static final Pattern WORD_BOUNDARY =
       Pattern.compile("[^\\p{L}\\p{N}]+|(?<=[a-z])(?=[A-Z])");
 
-  /** The last word of a name such as {@code Price Zone}, which only classifies prices. */
-  private static final Pattern CODE_NAME =
+  /** Ends with the number's name or its unit, unlike {@code Price Zone} or {@code Cost Center}. */
+  private static final Pattern NUMBER_NAME =
       Pattern.compile(
-          ".*(zone|region|area|cent(er|re)|pool|list|book|group|class|category|label|name|code|type|tier|level|band|plan|rule|scheme|segment|model|method|key|\\b(id|no|nr|number))");
+          ".*(price|amount|cost|total|revenue|value|sales|net|gross|paid|each|sold|quantity|qty|units|pieces|pcs|\\bcount|\\b(per|in|incl|excl?) .+)");
 
   /** Matches whole words of a name in lower case. */
   private final Pattern words;
@@ -55,9 +55,9 @@ public enum ColumnKind {
         .orElse(UNKNOWN);
   }
 
-  /** Returns whether a column that is named after a number has codes instead. */
+  /** Returns whether a column that is named after a number may have codes instead. */
   public static boolean namesCode(String name) {
-    return CODE_NAME.matcher(splitWords(name)).matches();
+    return !NUMBER_NAME.matcher(splitWords(name.replaceFirst("\\(.*", ""))).matches();
   }
 
   private static String splitWords(String name) {

@@ -20,7 +20,11 @@ final class NegativeNumberCheck {
               + "|\\D*[-\u2212\u2013(][^\\p{L}\\d]*+\\d.*"
               + "|.*\\d ?\\p{Sc}? ?(?:[-\u2212\u2013]|CR)\\D*)");
 
-  private static final Pattern OUTSIDE_UNIT = Pattern.compile("CR$|\\P{L}");
+  /** No code starts with a sign, so the letters after one do not count. */
+  private static final Pattern OUTSIDE_UNIT =
+      Pattern.compile("^[^\\p{L}\\d]*[-\u2212\u2013(].*|CR$|\\P{L}");
+
+  private static final Pattern PLAIN_AMOUNT = Pattern.compile("\\d+[.,]\\d\\d");
   private static final int MAX_UNIT_COUNT = 1 << 10;
 
   private final boolean hasCodes;
@@ -28,6 +32,8 @@ final class NegativeNumberCheck {
   /** In a column of codes, whether the first cell with each sequence of letters had a sign. */
   private final Map<String, Boolean> hasSignByUnit = new HashMap<>(Map.of("", false));
 
+  private boolean hasSignedCell;
+  private boolean hasPlainAmount;
   private String lastCell = "";
 
   NegativeNumberCheck(String columnName) {
@@ -44,12 +50,15 @@ final class NegativeNumberCheck {
     if (!hasCodes || !CellValues.hasDigit(cell)) {
       return hasSign;
     }
-    // R-5 beside R5 is a number in any column.
+    hasSignedCell |= hasSign;
+    hasPlainAmount |= PLAIN_AMOUNT.matcher(cell).matches();
+    // R-5 beside R5 or 5.00 is a number in any column.
     String unit = OUTSIDE_UNIT.matcher(cell).replaceAll("");
     if (hasSignByUnit.size() < MAX_UNIT_COUNT) {
       hasSignByUnit.putIfAbsent(unit, hasSign);
     }
-    return hasSignByUnit.getOrDefault(unit, hasSign) != hasSign;
+    return (hasSignedCell && hasPlainAmount)
+        || hasSignByUnit.getOrDefault(unit, hasSign) != hasSign;
   }
 
   private static boolean hasSign(String cell) {
