@@ -21,11 +21,6 @@ public final class TextNormalization {
     return normalizeText(FORMATTING.matcher(text).replaceAll(""));
   }
 
-  /** Returns Unicode's form NFC. */
-  public static String composeAccents(String text) {
-    return Normalizer.normalize(text, Normalizer.Form.NFC);
-  }
-
   public static boolean hasFormatting(String text) {
     for (int index = 0; index < text.length(); index++) {
       if (text.charAt(index) >= '\u034F') {
@@ -47,7 +42,7 @@ public final class TextNormalization {
                 Character.getType(character) == Character.SPACE_SEPARATOR ? ' ' : character);
           }
         }
-        return composeAccents(visible.toString()).trim();
+        return Normalizer.normalize(visible, Normalizer.Form.NFC).trim();
       }
     }
     return text.trim();

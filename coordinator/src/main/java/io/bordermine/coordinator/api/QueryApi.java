@@ -26,7 +26,6 @@ import io.bordermine.coordinator.api.endpoints.SubstitutesEndpoint;
 import io.bordermine.coordinator.api.endpoints.WatchEndpoint;
 import io.bordermine.coordinator.api.http.DocumentRouter;
 import io.bordermine.coordinator.api.http.LeaderRouter;
-import io.bordermine.coordinator.api.http.RequestAccents;
 import io.bordermine.coordinator.results.ResultStore;
 import io.bordermine.coordinator.state.SettingsService;
 import io.bordermine.coordinator.state.io.Tasks;
@@ -66,7 +65,6 @@ public final class QueryApi implements AutoCloseable {
   private final PendingAnswers pendingAnswers;
   private final MemoryAccount.Budget cacheMemory;
   private @Nullable SettingsService settings;
-  private boolean composesAccents;
   private Supplier<List<String>> warningSource = List::of;
   private Supplier<List<UpgradeApi.NodeRelease>> processSource = List::of;
   private Function<String, Optional<String>> nodeProblemSource = _ -> Optional.empty();
@@ -167,11 +165,6 @@ public final class QueryApi implements AutoCloseable {
   /** Replaces the limits' constant {@code minDisclosedCount}. Must precede the registration. */
   public void setSettings(SettingsService newSettings) {
     settings = newSettings;
-  }
-
-  /** Must equal the setting of the sites, and precede the registration. */
-  public void setComposesAccents(boolean value) {
-    composesAccents = value;
   }
 
   public void registerRoutes(Routes routes) {
@@ -309,17 +302,12 @@ public final class QueryApi implements AutoCloseable {
         "/v1/catalog",
         Access.CATALOG,
         documentRouter.requireCurrentLeader(
-            new ResourceLimit(1, "concurrent catalog upload")
-                .limitHandler(composeAccents(catalog::handlePut))));
+            new ResourceLimit(1, "concurrent catalog upload").limitHandler(catalog::handlePut)));
   }
 
   private Handler limitConcurrency(String description, Handler handler) {
     return new ResourceLimit(limits.maxConcurrentRequests(), "concurrent " + description)
-        .limitHandler(RequestMemory.limitHandler(requestMemory, composeAccents(handler)));
-  }
-
-  private Handler composeAccents(Handler handler) {
-    return composesAccents ? RequestAccents.composeRequests(handler) : handler;
+        .limitHandler(RequestMemory.limitHandler(requestMemory, handler));
   }
 
   @Override

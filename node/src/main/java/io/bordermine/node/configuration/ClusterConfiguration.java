@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * @param caFile the authority's certificate, which enables TLS; the credentials of the processes
  *     are in the same directory
  * @param foundingSites the sites that the cluster was created with; empty if they are unknown
- * @param composedAccents whether all nodes convert the text of requests to NFC; absent in a cluster
- *     that may have stored other forms
  */
 public record ClusterConfiguration(
     int formatVersion,
@@ -35,8 +33,7 @@ public record ClusterConfiguration(
     ClusterSettings settings,
     List<ProcessConfiguration> processes,
     List<SiteConfiguration> sites,
-    List<String> foundingSites,
-    @Nullable Boolean composedAccents) {
+    List<String> foundingSites) {
   public static final String FILE_NAME = "cluster.json";
   private static final int FORMAT_VERSION = 1;
 
@@ -65,8 +62,7 @@ public record ClusterConfiguration(
         settings,
         processes,
         sites,
-        sites.stream().map(SiteConfiguration::id).toList(),
-        true);
+        sites.stream().map(SiteConfiguration::id).toList());
   }
 
   /** Reads {@code file}. The paths of a local cluster follow a move of its directory. */
@@ -97,25 +93,12 @@ public record ClusterConfiguration(
         settings,
         newProcesses,
         newSites,
-        foundingSites,
-        composedAccents);
+        foundingSites);
   }
 
   public ClusterConfiguration withSettings(ClusterSettings newSettings) {
     return new ClusterConfiguration(
-        formatVersion,
-        clusterId,
-        queryUrls,
-        caFile,
-        newSettings,
-        processes,
-        sites,
-        foundingSites,
-        composedAccents);
-  }
-
-  public boolean composesAccents() {
-    return Boolean.TRUE.equals(composedAccents);
+        formatVersion, clusterId, queryUrls, caFile, newSettings, processes, sites, foundingSites);
   }
 
   /** Returns the cluster file for a value of {@code --cluster}, which may be its directory. */

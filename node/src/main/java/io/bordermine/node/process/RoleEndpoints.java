@@ -71,7 +71,6 @@ record RoleEndpoints(
     Supplier<List<UpgradeApi.NodeRelease>> processSource =
         () -> listReleases(context.cluster(), network);
     queries.getAuditLog().reportFailures(services.store().getDiskMonitor());
-    queries.setComposesAccents(context.cluster().composesAccents());
     queries.setSettings(services.settings());
     queries.setProcessSource(processSource);
     queries.setWarningSource(() -> listWarnings(context.cluster(), network, services));
@@ -133,7 +132,6 @@ record RoleEndpoints(
   static RoleEndpoints startSites(NodeContext context) throws IOException {
     var services = SiteServices.start(context);
     var routes = new SiteRoutes(services.shared().getDictionary(), services.shared().memory);
-    routes.setComposesAccents(context.cluster().composesAccents());
     services.nodes().forEach(node -> routes.addSite(node.getIngestion(), node::getLoadedSequence));
     return new RoleEndpoints(
         routes::registerRoutes, services::getNotReadyReason, services::getFinalizedVersion);

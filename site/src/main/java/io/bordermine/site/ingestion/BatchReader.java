@@ -9,7 +9,6 @@ import io.bordermine.formats.Gzip;
 import io.bordermine.runtime.MemoryAccount;
 import io.bordermine.server.JsonExchange;
 import io.bordermine.site.batch.BatchContent;
-import io.bordermine.site.batch.ComposedAccents;
 import io.bordermine.site.batch.IdFields;
 import io.bordermine.site.ingestion.BodyBudget.Buffer;
 import io.bordermine.site.log.format.EncodedBatch;
@@ -38,7 +37,6 @@ final class BatchReader {
   private final BodyBudget bodies;
   private final MemoryAccount.Budget parserMemory;
   private final BatchLimits limits;
-  private volatile boolean composesAccents;
 
   /**
    * More runnable parsers than cores would starve the JIT compiler. A large body needs no permit,
@@ -77,10 +75,6 @@ final class BatchReader {
     parserMemory = account.createBudget(heapBytes / 2);
   }
 
-  void setComposesAccents(boolean value) {
-    composesAccents = value;
-  }
-
   private long estimateParserBytes(int bodyBytes) {
     int distinctItems =
         Math.min(bodyBytes / MIN_BODY_BYTES_PER_DISTINCT_ITEM, limits.maxDistinctItems());
@@ -116,9 +110,7 @@ final class BatchReader {
     int permitCount = content.length <= MAX_SMALL_BODY_BYTES ? 1 : 0;
     smallBodyParsers.acquire(permitCount);
     try {
-      BatchContent parsed = parseContent(content, contentType);
-      return EncodedBatch.of(
-          composesAccents ? ComposedAccents.composeContent(parsed, limits) : parsed, idFields);
+      return EncodedBatch.of(parseContent(content, contentType), idFields);
     } finally {
       smallBodyParsers.release(permitCount);
     }

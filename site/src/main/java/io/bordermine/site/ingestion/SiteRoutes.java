@@ -74,11 +74,6 @@ public final class SiteRoutes {
     sites.put(site.getSite(), site);
   }
 
-  /** Must be equal on all nodes of a cluster. */
-  public void setComposesAccents(boolean value) {
-    batches.setComposesAccents(value);
-  }
-
   public void registerRoutes(Routes routes) {
     addPrimaryRoute(routes, "PUT", BATCH_PATH, this::insertBatch);
     addPrimaryRoute(routes, "DELETE", BATCH_PATH, SiteRoutes::expireBatch);

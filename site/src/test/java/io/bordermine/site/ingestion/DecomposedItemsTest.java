@@ -26,6 +26,6 @@ class DecomposedItemsTest {
         Set.of("cafe\u0301", "caf\u00E9"),
         Set.copyOf(StoredItems.readWindow(site.site.primary)),
         "W538 is fixed if the window has one item");
-    abort("known bug W538: without composedAccents, the two forms of an accent are two items");
+    abort("known bug W538: the two forms of an accent are two items");
   }
 }

@@ -4,7 +4,6 @@ import io.bordermine.coordinator.api.disclosure.SiteCountMask;
 import io.bordermine.coordinator.api.documents.ResolvedScope;
 import io.bordermine.coordinator.api.http.JsonLineStream;
 import io.bordermine.coordinator.api.http.JsonReplies;
-import io.bordermine.coordinator.api.http.RequestAccents;
 import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.ItemsetTable;
@@ -55,15 +54,11 @@ public record CountEndpoint(ApiServices services) {
           "groups", counts.maskGroups().stream().map(CountEndpoint::describeGroup).iterator());
     }
     List<String> sites = List.copyOf(siteBasketCounts.keySet());
-    // A client finds each count under its own spelling.
-    List<List<String>> sentItemsets =
-        readItemsets(parameters.getSentFields().path("itemsets").valueStream().toList());
     reply.put(
         "itemsets",
         IntStream.range(0, itemsets.size())
             .mapToObj(index ->
-                describeCounts(
-                    context, sentItemsets.get(index), nameCatalog, sites, counts.maskSites(index)))
+                describeCounts(itemsets.get(index), nameCatalog, sites, counts.maskSites(index)))
             .iterator());
     JsonReplies.streamReply(context, reply);
   }
@@ -129,18 +124,13 @@ public record CountEndpoint(ApiServices services) {
   }
 
   private static Map<String, Object> describeCounts(
-      Context context,
       List<String> items,
       @Nullable ItemCatalog nameCatalog,
       List<String> sites,
       SiteCountMask.Counts counts) {
     Map<String, Object> fields = new LinkedHashMap<>(Map.of("items", items));
     if (nameCatalog != null) {
-      fields.put(
-          "names",
-          items.stream()
-              .map(item -> nameCatalog.getName(RequestAccents.composeText(context, item)))
-              .toList());
+      fields.put("names", items.stream().map(nameCatalog::getName).toList());
     }
     if (counts.total().computeWidth() == 0) {
       fields.put("count", counts.total().lowerBound());

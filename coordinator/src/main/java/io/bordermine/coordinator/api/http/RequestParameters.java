@@ -55,15 +55,9 @@ public final class RequestParameters {
           .build();
 
   private final JsonNode fields;
-  private final JsonNode sentFields;
   private final Set<String> knownNames = new LinkedHashSet<>();
 
   public RequestParameters(String description, JsonNode fields) {
-    this(description, fields, fields);
-  }
-
-  private RequestParameters(String description, JsonNode fields, JsonNode sentFields) {
-    this.sentFields = sentFields;
     if (!fields.isObject()) {
       throw createTypeError(description, "a JSON object", fields);
     }
@@ -87,9 +81,7 @@ public final class RequestParameters {
     }
     byte[] body = readReservedBytes(context, maxBytes);
     try {
-      JsonNode sent = JSON.readTree(body);
-      return new RequestParameters(
-          "the request body", RequestAccents.composeJson(context, sent), sent);
+      return new RequestParameters("the request body", JSON.readTree(body));
     } catch (JacksonException e) {
       throw createError("the request body is not valid JSON: " + e.getOriginalMessage());
     } catch (NumberFormatException e) {
@@ -133,16 +125,11 @@ public final class RequestParameters {
     Requests.getQueryParameters(context)
         .forEach((name, values) ->
             fields.set(name, JSON.valueToTree(values.size() == 1 ? values.getFirst() : values)));
-    return new RequestParameters("the URL", RequestAccents.composeJson(context, fields), fields);
+    return new RequestParameters("the URL", fields);
   }
 
   public JsonNode getFields() {
     return fields;
-  }
-
-  /** Returns the fields without the changes of {@link RequestAccents}. */
-  public JsonNode getSentFields() {
-    return sentFields;
   }
 
   /** Fails if the request has a parameter that no getter has asked for. */
