@@ -43,9 +43,9 @@ At first that held for every binary file, and the independent test stopped a fee
 | Limit a file that is no text to files with a similar name | A guess again, and a wrong one is silent |
 
 **Cost.** 4 bytes a word of each rejected file, for a year after it has left the rejected directory. A later file with dates up to its arrival is read once more from its spool, and those hashes once for each million words.
-A correction that only removes an item or changes an amount of a receipt of a rejected file, which a file since then has stated, is rejected with a count. So is every such correction up to that date after a Parquet file, a matrix or a text in another encoding that no parser has accepted.
+A correction that only removes an item or changes an amount of a receipt of a rejected file, which a file since then has stated, is rejected with a count. So is every such correction up to that date after a Parquet file or a matrix that no parser has accepted.
 
-**What remains of L776.** The text of a rejected workbook or archive, under another name, counts as new. `FeedOrderTest.convertedWorkbookUndoesNoCorrection` is expected to fail.
+**What remains of L776.** The text of a rejected workbook or archive, under another name, counts as new. So do the items without ASCII letters of a file in another encoding. `FeedOrderTest.convertedWorkbookUndoesNoCorrection` is expected to fail.
 
 **Limit.** A copy whose ids or items are rewritten, such as names to codes, shares nothing with the original, and equals a new export. The first fix caught one rewritten column; in place, or under the same name, it still keeps its position.
 

@@ -48,8 +48,9 @@ public record RejectedText(Path path) {
   private static final int MAX_LINE_LENGTH = 1 << 16;
   private static final int END_MARKER = -1;
 
-  /** Letters, or a number without its padding. */
-  private static final Pattern WORD = Pattern.compile("(\\p{L}++)|0*(\\d+)");
+  /** ASCII letters, which a repair of the encoding keeps; a word without any; or a number. */
+  private static final Pattern WORD =
+      Pattern.compile("([a-z]++|(?<!\\p{L})[\\p{L}&&[^a-z]]{2,}+(?![a-z]))|0*(\\d+)");
 
   private static final Pattern JSON_ESCAPE = Pattern.compile("\\\\u(\\p{XDigit}{4})");
 
@@ -91,7 +92,7 @@ public record RejectedText(Path path) {
     if (input.isParquet() || settings.matrix() != null || settings.isStated(ColumnRole.FILL)) {
       throw new InputException("no line has both an id and an item");
     }
-    var reader = new BufferedReader(new InputStreamReader(input.getStream(), UTF_8.newDecoder()));
+    var reader = new BufferedReader(new InputStreamReader(input.getStream(), UTF_8));
     for (String line = readLine(reader); line != null; line = readLine(reader)) {
       consumer.accept(line);
     }

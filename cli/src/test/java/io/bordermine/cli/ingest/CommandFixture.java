@@ -47,6 +47,9 @@ abstract class CommandFixture {
   /** The standard output of the command that has ended last. */
   String lastOutput = "";
 
+  /** What the running command has printed so far. */
+  volatile ByteArrayOutputStream currentOutput = new ByteArrayOutputStream();
+
   @BeforeEach
   void startSites() throws Exception {
     sites = new InProcessSites(directory, "a", "b", "c");
@@ -116,6 +119,7 @@ abstract class CommandFixture {
   String captureOutput(Runnable command) {
     PrintStream original = System.out;
     var output = new ByteArrayOutputStream();
+    currentOutput = output;
     System.setOut(new PrintStream(output, true, UTF_8));
     try {
       command.run();

@@ -1,5 +1,6 @@
 package io.bordermine.cli.ingest;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No followed file undoes a newer one. */
 class FeedOrderTest extends FeedFixture {
   private static final String EXPORT = HEADER + "a,2024-03-01,1,tea\na,2024-03-01,2,tea\n";
+  private static final String OVERLONG_LINE = HEADER + "unknown,".repeat(10_000);
   private static final String CORRECTION = HEADER + "a,2024-03-01,1,jam\n";
 
   /** The same times and arrivals can be those of an export, and its correction by a slow clock. */
@@ -314,7 +316,7 @@ class FeedOrderTest extends FeedFixture {
         arguments(HEADER + "unknown,2024-03-01,R-001,tea\n", "repaired.csv", true),
         arguments(
             "{\"id\": 1, \"items\": [\"t\\u0065a\"], \"site\": \"z\"}\n", "repaired.csv", true),
-        arguments("PAR1 a damaged table", "repaired.csv", true),
+        arguments(OVERLONG_LINE, "repaired.csv", true),
         arguments(badLine, "export.csv", false),
         arguments(badLine, "export.csv", true),
         arguments(badLine, "repaired.csv", true));
@@ -542,6 +544,21 @@ class FeedOrderTest extends FeedFixture {
   }
 
   @Test
+  void fileInAnotherEncodingHasOnlyItsOwnReceipts() throws IOException {
+    String export = EXPORT.replace("tea", "cr\u00E8me");
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      Files.write(directory.resolve("in/latin.csv"), export.getBytes(ISO_8859_1));
+      Files.setLastModifiedTime(directory.resolve("in/latin.csv"), FileTime.fromMillis(0));
+      addFile("export.csv", EXPORT);
+      addFile("correction.csv", CORRECTION);
+      assertContains("correction.csv: done", loadFiles(feed));
+      addFile("converted.csv", export);
+      assertContains("2 receipts stay as", loadFiles(feed));
+    }
+    assertBaskets("jam\ntea");
+  }
+
+  @Test
   void convertedWorkbookUndoesNoCorrection() throws IOException {
     try (DirectoryFeed feed = openFeed(" --replace")) {
       addFile("export.xlsx", "PK\3\4\0\0" + EXPORT);
@@ -558,7 +575,7 @@ class FeedOrderTest extends FeedFixture {
   void unreadableFileStopsNoCorrectionOfALaterDate() throws IOException {
     String date = LocalDate.now(ZoneOffset.UTC).plusDays(2).toString();
     try (DirectoryFeed feed = openFeed(" --replace")) {
-      addFile("table.parquet", "PAR1 a damaged table");
+      addFile("table.csv", OVERLONG_LINE);
       addFile("export.csv", EXPORT.replace("2024-03-01", date));
       addFile("correction.csv", CORRECTION.replace("2024-03-01", date));
       assertContains("correction.csv: done", loadFiles(feed));

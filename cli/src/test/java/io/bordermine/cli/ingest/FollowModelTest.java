@@ -1,5 +1,6 @@
 package io.bordermine.cli.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -61,7 +62,7 @@ class FollowModelTest extends FeedFixture {
 
   private final FeedOracle oracle = new FeedOracle();
 
-  /** By file, the sites to which the current pass has sent its receipts. */
+  /** By the index of an attempt in the current pass, the sites that have checked it. */
   private final Map<Integer, Set<String>> reachedSites = new ConcurrentHashMap<>();
 
   private final Set<String> interruptedSites = ConcurrentHashMap.newKeySet();
@@ -170,16 +171,16 @@ class FollowModelTest extends FeedFixture {
       runPass(feed, elapsedSeconds);
     } finally {
       history.add(lastOutput);
-      for (String line :
-          lastOutput.lines().filter(text -> text.matches("\\d+\\.csv: .*")).toList()) {
+      List<String> lines = listStatusLines(lastOutput);
+      for (int index = 0; index < lines.size(); index++) {
+        String line = lines.get(index);
         int file = Integer.parseInt(line.substring(0, line.indexOf('.')));
-        Set<String> reached = new HashSet<>(reachedSites.getOrDefault(file, Set.of()));
+        Set<String> reached = reachedSites.getOrDefault(index, Set.of());
         String status = oracle.completeAttempt(file, requireNonNull(versions.get(file)), reached);
         assertTrue(line.startsWith(file + ".csv: " + status), () -> status + history);
       }
       if (writesBeforeKill.get() < 0) {
-        Set<String> reached = new HashSet<>(interruptedSites);
-        reached.addAll(reachedSites.getOrDefault(lastSentFile, Set.of()));
+        Set<String> reached = requireNonNull(reachedSites.get(lines.size()));
         oracle.killAttempt(
             lastSentFile,
             requireNonNull(versions.get(lastSentFile)),
@@ -244,10 +245,18 @@ class FollowModelTest extends FeedFixture {
   private void recordRequest(String request, String body) {
     Matcher marker = FILE_MARKER.matcher(body);
     if (marker.find()) {
-      int file = Integer.parseInt(marker.group(1));
-      lastSentFile = file;
-      reachedSites.computeIfAbsent(file, _ -> ConcurrentHashMap.newKeySet()).add(getSite(request));
+      lastSentFile = Integer.parseInt(marker.group(1));
+    } else if (request.contains("/loads/check") && !failingSites.contains(getSite(request))) {
+      reachedSites
+          .computeIfAbsent(
+              listStatusLines(currentOutput.toString(UTF_8)).size(),
+              _ -> ConcurrentHashMap.newKeySet())
+          .add(getSite(request));
     }
+  }
+
+  private static List<String> listStatusLines(String output) {
+    return output.lines().filter(line -> line.matches("\\d+\\.csv: .*")).toList();
   }
 
   private static String getSite(String request) {
