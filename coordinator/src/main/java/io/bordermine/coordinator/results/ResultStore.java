@@ -289,7 +289,9 @@ public final class ResultStore implements AutoCloseable {
                 sorted.countUnstoredRows(rowCount) + listing.extraIndexes().length);
       }
       startPacking(sorted, listing, id == null ? 0 : rowCount, executor);
-      sorted.retainRows(snapshot, listing.minEstimate(), executor);
+      try (var _ = budget.reserveSorting(snapshot, sorted.countUnstoredRows(rowCount))) {
+        sorted.retainRows(snapshot, listing.minEstimate(), executor);
+      }
       var rows =
           new ResultRows(
               sorted.getItemNames(),

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.results;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.plan.PlanScope;
+import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.runtime.MemoryAccount;
 import java.io.File;
 import java.nio.file.Path;
@@ -28,6 +29,11 @@ final class RetentionBudget {
   /** So do the mappings of the results' scopes. A query with item groups has its own. */
   private static final int MAPPING_BUDGET_DIVISOR = 2;
 
+  /** Storing fewer rows takes milliseconds. */
+  private static final int MIN_RESERVED_ROW_COUNT = 1 << 16;
+
+  private static final long SORT_BYTES_PER_ROW = 12;
+
   final long memoryBytes;
   final AtomicLong residentBytes = new AtomicLong();
   final AtomicLong spilledBytes = new AtomicLong();
@@ -35,11 +41,13 @@ final class RetentionBudget {
   final AtomicLong viewBytes = new AtomicLong();
   final MemoryAccount.Budget readMemory;
   private final MemoryAccount.Budget mappingMemory;
+  private final MemoryAccount.Budget sortingMemory;
   private final File spillDirectory;
 
   RetentionBudget(long memoryBytes, Path spillDirectory, MemoryAccount account) {
     readMemory = account.createBudget(memoryBytes / READ_BUDGET_DIVISOR);
     mappingMemory = account.createBudget(memoryBytes / MAPPING_BUDGET_DIVISOR);
+    sortingMemory = account.createBudget(Math.max(memoryBytes, account.getCapacityBytes()));
     this.memoryBytes = memoryBytes;
     this.spillDirectory = spillDirectory.toFile();
   }
@@ -76,6 +84,25 @@ final class RetentionBudget {
           ErrorCode.OVERLOADED,
           "the levels and item groups of retained results take %d bytes; repeat the request after they expire"
               .formatted(mappingMemory.getUsedBytes()));
+    }
+    return reservation;
+  }
+
+  /**
+   * Charges {@code snapshot} while {@code rowCount} of its rows are stored, or fails with {@code
+   * OVERLOADED}. A wait would keep it on the heap too.
+   */
+  MemoryAccount.Reservation reserveSorting(CountSnapshot snapshot, int rowCount) {
+    if (rowCount < MIN_RESERVED_ROW_COUNT) {
+      return () -> {};
+    }
+    var reservation =
+        sortingMemory.tryReserveBytes(
+            snapshot, snapshot.getByteCount() + SORT_BYTES_PER_ROW * rowCount);
+    if (reservation == null) {
+      throw new BordermineException(
+          ErrorCode.OVERLOADED,
+          "other large results are being stored, and use the free heap; repeat the request");
     }
     return reservation;
   }
