@@ -27,7 +27,20 @@ def test_request_leaves_a_node_that_no_longer_has_the_site() -> None:
         create_group(refusals[2:]).fetch_json("GET", "/v1/sites/s/log")
 
 
-def test_time_column_loads_a_site_while_another_is_down(monkeypatch: pytest.MonkeyPatch) -> None:
+# The site that is down may have a day start which gives its night sale the stated date.
+@pytest.mark.parametrize(
+    "sold",
+    [
+        "2026-03-02 12:00:00",
+        pytest.param(
+            "2026-03-03 01:00:00",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug O1010"),
+        ),
+    ],
+)
+def test_time_column_loads_a_site_while_another_is_down(
+    monkeypatch: pytest.MonkeyPatch, sold: str
+) -> None:
     paths: list[str] = []
 
     def handle_request(_: object, request: httpx.Request) -> httpx.Response:
@@ -38,7 +51,12 @@ def test_time_column_loads_a_site_while_another_is_down(monkeypatch: pytest.Monk
 
     monkeypatch.setattr(httpx.HTTPTransport, "handle_request", handle_request)
     frame = pd.DataFrame(
-        {"store": ["up", "down"], "receipt": 1, "item": "tea", "sold": "2026-03-02 12:00:00"}
+        {
+            "store": ["up", "down"],
+            "receipt": 1,
+            "item": "tea",
+            "sold": ["2026-03-02 12:00:00", sold],
+        }
     )
     with (
         Client(URLS, {"up": URLS[:1], "down": URLS[1:]}, retry_seconds=0.0) as client,
@@ -50,6 +68,7 @@ def test_time_column_loads_a_site_while_another_is_down(monkeypatch: pytest.Monk
             basket_column="receipt",
             item_column="item",
             time_column="sold",
+            date="2026-03-02",
         )
     assert any(path.startswith("/v1/sites/up/batches/") for path in paths)
 

@@ -17,3 +17,6 @@ The tests of O711, O716 and `to_arrow` were seen to fail without their fixes. Th
 
 Those of O712 and O713 were expected failures before. The mock of O712 lacked the fence, so it could not have passed; it now serves one. The two tests of O714 replace an expected failure with the same scenario, and were not run on the earlier code.
 With `--spread`, every site is checked for all values of the input.
+
+**O1010, open.** The independent test of O712's fix found its rest: if the rows of the absent site fail with the assumed rule, for example beside `date`, no site is loaded. The error blamed the frame, and is now `UnavailableError`.
+To load the others, those rows would have to be read apart, once their site answers. The second case of O712's test is expected to fail.

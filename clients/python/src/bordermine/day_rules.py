@@ -1,14 +1,14 @@
 """The day rules of the sites of one load."""
 
 import datetime
-from collections.abc import Callable, Collection
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 
 from bordermine.concurrency import run_sequences
 from bordermine.dates import DayRule, parse_time_zone
-from bordermine.errors import UnavailableError, convert_reply_errors
+from bordermine.errors import InvalidInputError, UnavailableError, convert_reply_errors
 from bordermine.loads import CHECK_RETRY_SECONDS
 from bordermine.transport import NodeGroup
 
@@ -39,6 +39,20 @@ class SiteDayRules:
             return dict(zip(sites, run_sequences(fetches), strict=True))
         self.assumed_rules.update(dict.fromkeys(set(sites) - rules.keys(), rules[min(rules)]))
         return rules | self.assumed_rules
+
+    @contextmanager
+    def convert_input_errors(self) -> Iterator[None]:
+        """A frame that fails with an assumed rule may be valid with the real one."""
+        try:
+            yield
+        except InvalidInputError as error:
+            if not self.assumed_rules:
+                raise
+            raise UnavailableError(
+                "UNAVAILABLE",
+                f"the day rule of site {min(self.assumed_rules)} is unknown, and the frame fails"
+                f" with an assumed one: {error.message}",
+            ) from error
 
     def verify_rule(self, site: str) -> None:
         """Refuse to write baskets that a wrong assumption has dated."""

@@ -102,15 +102,17 @@ class LoadingClient:
             )
         bounds = _parse_bounds(date, from_date, to_date)
         day_rules = SiteDayRules(self._get_site, time_zone, parse_day_start(day_start))
-        table = read_receipts(
-            frame,
-            basket_column,
-            item_column,
-            options,
-            self._sites,
-            day_rules.fetch_rules,
-            has_single_date=len(set(bounds.values())) == 1,
-        )
+        with day_rules.convert_input_errors():
+            table = read_receipts(
+                frame,
+                basket_column,
+                item_column,
+                options,
+                self._sites,
+                day_rules.fetch_rules,
+                has_single_date=len(set(bounds.values())) == 1,
+            )
+            _assign_dates(table, bounds)
         parameters = {
             "operation": "overwrite" if replace_dates else "upsert" if replace else "insert",
             "idFields": ",".join(table.id_fields),
