@@ -47,9 +47,38 @@ With a heap of 1 GiB, in MiB, sampled every 3 to 9 s after a full collection. Th
 The fifth row revealed C675. On a loaded machine, with 1M itemsets and 0.5.0 in alternation, the medians went from 87 to 80 ms for a write's next query, from 57 to 54 for a tree, and from 375 to 336 for NDJSON.
 Nothing was measured at full size.
 
+## The leader's part
+
+At first, tiers only reported their size. Twelve analysts with plans near the limit then ended a coordinator of 256 MiB in five runs, each with more of the following in place. Heap dumps named the next cause.
+
+| What a dump showed | Rule now |
+|---|---|
+| Steps beside full tables | A step must also fit the account. It waits for the requests, and evicts no tier for them. Its excesses may take only the free bytes, or the error is `OVERLOADED`. |
+| A dozen plans just below 200,000 itemsets | The size that needs a grant follows the heap |
+| Forks and their decoded vectors | A fork that does not fit starts from the empty plan. Vectors and predictions of supersets share the free bytes in three size classes, so no tier waits for a much larger one. |
+| 112 bytes for each predicted itemset; the first guess was 48 | Samples are reserved as they arrive. If one does not fit, the build goes without. |
+| Plans of discarded tiers, behind pending answers | They are charged with the answer |
+| The heap was exhausted with 192 to 213 MiB live | The capacity is 56 MiB lower, for the fixed objects and the collector's unused regions |
+
+A table above its budget used to be admitted whatever the tiers took. It now waits up to 8 s while the leader evicts idle tiers, such as those of its own scopes. With its full estimate, a comparison that
+had worked at 1 GiB (879 MiB estimated; 813 live with both tiers) was refused, so the part above the budget counts three quarters.
+
+| Scenario | Heap | Highest live heap | Account then |
+|---|---|---|---|
+| The twelve analysts | 256 | 138 | 182 |
+| The same | 1,024 | 472 | 849 |
+| 60 queries that wait for a site | 1,024 | 233 | 444 |
+| The same, when the site returns | 768 | 663 | 422 |
+| 40 results, then their first pages | 1,024 | 334 | 482 |
+| The same | 768 | 306 | 372 |
+| 60 stalled readers | 1,024 | 268 | 494 |
+
+The fourth row revealed that a snapshot was not charged while its rows were stored. It is now, but that row was not measured again. Nothing was measured at full size, nor was the accounting timed:
+it is a lock for each reservation, and a sum over the tiers in each pass.
+
 ## What remains
 
-- Tiers report to the account but do not wait for it. A tier that grows while all other budgets are full can still take the sum above the heap. A follower's tiers are not reported.
-- An answer is not charged while its request's thread stores or analyzes it. A substitute search holds it while the sites count. A stalled `topK` stream also keeps the content of its last approximation.
+- The excesses of a refresh are not limited ([C1107](../bugs/coordinators/c1101-c1107-uncharged-memory-at-the-leader.md)), and one task of each size class runs whatever its size.
+- An answer is not charged while its request's thread analyzes it. A substitute search holds it while the sites count. A stalled `topK` stream also keeps the content of its last approximation.
 - Only packed snapshots demand a reservation by their type. `ResultRows.readTable` and the engine's snapshots still rely on their callers.
-- The prediction of a step, a reply of a site, a decoded vector and the join counters are not charged before they are allocated. O62 and O73 are unchanged.
+- A site's encoded reply, the planner's selection of joins and the work of a discarded tier are not charged.
