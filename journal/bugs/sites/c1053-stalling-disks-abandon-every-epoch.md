@@ -9,8 +9,9 @@ The site began 1,100 epochs in a minute, and named no node.
 C1054: the node left the survey because the next one could pass over its disk, which a leader of 0.5.0 never does.
 
 **Fix.** A node reports that its disk *stalls* from a call's first second on, and for as long as its last probe took over 5 s. Its peers then probe theirs. No stalling node replaces another or yields to one, and a stalling pair drops no member.
+After a call of 30 s a disk no longer stalls but has failed, so that slow disks still replace a dead one; the same test suggested that case.
 A node stays in the survey of a leader of 0.5.0, which then names its disk, as it did in that release.
 
 **Cost.** While a peer's disk stalls, a node probes each second. Nodes with such disks are ready only part of the time.
 
-**Tests.** `SlowDiskTest.idleSiteWhoseDisksStallTogetherKeepsItsEpoch`, which I did not run without the fix. C1054 has only the independent script, because the simulation runs one release.
+**Tests.** `SlowDiskTest.idleSiteWhoseDisksStallTogetherKeepsItsEpoch`, which I did not run without the fix. `stallingDisksReplaceOneThatNeverReturns` failed without the limit of 30 s. C1054 has only the independent script, because the simulation runs one release.

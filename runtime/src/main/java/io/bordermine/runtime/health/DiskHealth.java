@@ -154,7 +154,7 @@ public final class DiskHealth {
 
   public synchronized boolean isBlocked() {
     long nowNanos = clock.nanoTime();
-    return hasCallOlderThan(CALL_TIMEOUT)
+    return hasTimedOutCall()
         || callsByKind.values().stream().anyMatch(calls -> calls.isStalled(nowNanos));
   }
 
@@ -168,6 +168,10 @@ public final class DiskHealth {
     boolean wasRequested = isProbeRequested;
     isProbeRequested = false;
     return wasRequested || failure != null;
+  }
+
+  synchronized boolean hasTimedOutCall() {
+    return hasCallOlderThan(CALL_TIMEOUT);
   }
 
   synchronized boolean hasOverdueCall() {

@@ -92,9 +92,10 @@ public final class DiskMonitor implements Cancellable {
     return !hasFailedOverwrite && !health.isBlocked();
   }
 
-  /** Returns whether the disk may soon count as blocked, also between two calls that do. */
+  /** Returns whether calls take seconds, but may still return. A peer may then be no better. */
   public boolean isStalling() {
-    return health.hasOverdueCall() || lastSyncNanos > DiskHealth.STALL_DURATION.toNanos();
+    return !health.hasTimedOutCall()
+        && (health.hasOverdueCall() || lastSyncNanos > DiskHealth.STALL_DURATION.toNanos());
   }
 
   /** Returns the duration of the last probe's sync, or of the running probe if that is longer. */

@@ -83,6 +83,16 @@ class SlowDiskTest {
   }
 
   @Test
+  void stallingDisksReplaceOneThatNeverReturns() {
+    SimulatedSite site = SimulatedSite.startWithSpare(0);
+    site.primary.machine.setSyncDuration(Duration.ofSeconds(6));
+    site.spare.machine.setSyncDuration(Duration.ofSeconds(6));
+    site.replica.disk.setFault(DiskFault.BLOCKED_SYNCS);
+    site.runSeconds(300);
+    assertEquals(SiteRole.REPLICA, site.spare.getLog().getRole());
+  }
+
+  @Test
   void equallySlowDisksKeepTheirRoles() {
     SimulatedSite site = SimulatedSite.startWithSpare(0);
     List<Node> nodes = List.of(site.primary, site.replica, site.spare);
