@@ -122,6 +122,11 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [A restart of all coordinators](decisions/restart-of-all-coordinators.md)
 - [Urgency at a site and on its link](decisions/site-urgency.md)
 - [A smaller tier does not wait for a larger one](decisions/tier-urgency.md)
+- [Disclosure while sites are absent](decisions/absent-sites-and-disclosure.md)
+- [One health signal for every call on a disk](decisions/disk-health.md)
+- [A site's memory account, and the eviction of scoped tiers](decisions/site-account.md)
+- [Site tokens](decisions/site-tokens.md)
+- [The promises that 0.5.0 had weakened](decisions/weakened-promises.md)
 
 ## Measurements
 

@@ -84,20 +84,25 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L555 to L557, L559 | [A followed file undid a newer one](loading/l555-follow-order.md) | Fixed | `FeedOrderTest`, `FollowModelTest` |
 | L558 | [A followed file grew after its move](loading/l555-follow-order.md) | Fixed for pauses of up to a day | `FeedFilesTest.fileThatGrowsAfterItsMoveIsLoadedAgain` |
 | L580, L581 | [After an accepted loss, a restored backup or a second spare's log was archived](membership/l580-restored-backup-abandoned.md) | Fixed | `RestoreSimulationTest` |
-| L597, W598 | [A coordinator knew of a lost write, and the leader learned it too late](membership/l597-late-knowledge-of-a-lost-write.md) | L597 narrowed to a second or two; W598 fixed once the leader has heard the site | `LostHistoryTest` |
+| L597, W598 | [A coordinator knew of a lost write, and the leader learned it too late](membership/l597-late-knowledge-of-a-lost-write.md) | L597 narrowed to a second or two; W598 fixed once the leader has heard the site | `LostHistoryTest`; expected to fail: `formerLeaderAnswersNothingIfTheSiteIsOffAtItsReturn`, `formerLeaderAnswersNothingIfTheSiteRestartsWithAShorterLog` |
 | L570 to L572 | [The feed loaded another feed's file, and skipped corrections](loading/l570-follow-guesses.md) | Fixed; regressions that no release had | `FeedFilesTest`, `FeedOrderTest`, `FollowModelTest` |
 | L573, C574 | [Fences missed repeats, and a till starved an upsert](loading/l573-fence-repeats.md) | Fixed; no release had fences | `FenceTest`, `LateRequestModelTest` |
 | L575 | [An export that was repaired after a week undid a correction](loading/l570-follow-guesses.md) | Fixed | `FeedOrderTest.repairAfterAWeekUndoesNoCorrection` |
 | L576 | [A paused producer voided a receipt](loading/l570-follow-guesses.md) | Fixed | `FeedFilesTest.pauseInsideAQuantityVoidsNothing` |
 | L770 | [A touched done file undid a correction](loading/l770-follow-growth.md) | Fixed; no release had it | `FeedFilesTest.touchedFileIsLoadedAgainOnlyOnceItGrows` |
 | L771 | [An appended correction was skipped in silence](loading/l770-follow-growth.md) | Fixed: the file is rejected with a count | `FeedFilesTest.appendedCorrectionOfANewerFileIsReportedAfterEachGrowth` |
-| L772 | [A pause inside an id replaces another receipt](loading/l772-uncertain-order.md) | Narrowed | `FeedFilesTest.pauseInsideAKeyChangesNoOtherReceipt`; expected to fail: `FeedFilesTest.pauseInsideTheFirstLongerIdIsRefused` |
-| L776 | [A repaired file counts as new, and undoes a correction](loading/l772-uncertain-order.md) | Narrowed | `FeedOrderTest.repairInACopyUndoesNoCorrection`; expected to fail: `FeedOrderTest.repairOfTwoColumnsUndoesNoCorrection` |
 | L777 | [A slow clock ordered two waiting files](loading/l772-uncertain-order.md) | Fixed: the second file is rejected with a count | `FeedOrderTest.slowClockIsReportedIfBothFilesArriveWhileTheCommandIsStopped`, `FollowModelTest` |
 | L778 | [A late upsert undid a till's expiry](loading/l772-uncertain-order.md) | Fixed | `FenceTest.lateWriteUndoesNoExpiryOfATill` |
-| L800 | [`confirm-state` ignored the lost changes of a fork with lower mark numbers](coordinators/l800-forked-marks.md) | Fixed; by reading, a case with three disk losses remains | `LossAcceptanceTest` |
-| L900 | [An older file undid a correction with an inherited position](loading/l900-inherited-position.md) | Fixed: the second file is rejected with a count | `FeedOrderTest.correctionWithAnInheritedPositionIsReportedAfterAnOutage`, `FeedOrderTest.onlyAFileAfterItsOwnTimeReplacesAPossibleRepair` |
+| L800 | [`confirm-state` ignored the lost changes of a fork with lower mark numbers](coordinators/l800-forked-marks.md) | Fixed | `LossAcceptanceTest` |
+| L900 | [An older file undid a correction with an inherited position](loading/l900-inherited-position.md) | Fixed: the second file is rejected with a count | `FeedOrderTest.onlyAFileAfterItsOwnTimeReplacesAPossibleRepair` |
 | L902 | [A late file undid an appended correction](loading/l900-inherited-position.md) | Fixed: it is rejected with a count | `FeedOrderTest.lateFileUndoesNoAppendedCorrection` |
+| L772, L1002 | [A pause inside a last id or time added or misdated a receipt](loading/l1002-last-line-and-copies.md) | Fixed | `FeedFilesTest.growthTakesBackWhatATruncatedKeyHasAdded`, `pauseInsideAKeyChangesNoOtherReceipt` |
+| L776, O903 | [A repaired copy undid a correction, and a re-export was rejected](loading/l1002-last-line-and-copies.md) | O903 fixed, L776 narrowed | `FeedOrderTest.repairInACopyUndoesNoCorrection`, `secondReExportOfARejectedFileApplies`; expected to fail: `convertedWorkbookUndoesNoCorrection` |
+| L950 to L954, O955 to O957, O961 | [A write took effect twice, lost its effect, or had one despite its refusal](loading/l950-effects-of-repeats-and-refusals.md) | Fixed; O961 open | `IndependentLoadsTest`, `SingleEffectTest`, `LateRequestTest`; expected to fail: `SingleEffectTest.refusedWriteLeavesItsDateRetained` |
+| L1003, L1005, L1009 | [The feed applied a receipt twice, and undid a correction](loading/l1003-feed-applies-a-receipt-twice.md) | Fixed | `FeedOrderTest.retryAppliesOnlyTheBatchesThatHaveNotCommitted`, `growthUndoesNoCorrectionOfAnotherWriter` |
+| L1004 | [New clients destroyed baskets at a site of 0.5.0](clients/l1004-refusals-at-an-earlier-site.md) | Fixed | `BordermineClientTest.refusesToEmptyADateAtASiteOfAnEarlierRelease`, `test_earlier_release.py` |
+| L1007, O1008 | [The feed took back complete lines, and a stray file stopped corrections](loading/l1002-last-line-and-copies.md) | Fixed; no release had them | `FeedFilesTest.refusedGrowthRemovesNothing`, `FeedOrderTest.strayBinaryFileStopsNoCorrection` |
+| L1050 | [A passing read error made a primary drop its last record](sites/l1050-read-error-drops-the-last-record.md) | Fixed | `SiteSimulationTest` |
 | W1, L12 | [A site assigned the sequences of a lost history again](membership/w1-lost-history.md) | W1 fixed; L12 partly | `LostHistoryTest`; expected to fail: `UnwitnessedLossTest.writeSurvivesTheRebootOfBothCopiesWithOldDisks` |
 | W2 | [An interrupted and renamed load counted twice](loading/w2-interrupted-load.md) | Fixed | `SnapshotLoadingTest.interruptedLoadIsInvisibleAndItsRerunCountsOnce` |
 | W3 | [`--spread` counted again after a site was added](loading/w3-spread-after-added-site.md) | Fixed | `SpreadTest.spreadLoadIsRefusedAfterASiteIsAdded` |
@@ -147,7 +152,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W535 | [A rule moved a sale by two dates](loading/w533-dating.md) | Fixed | `LoadContractTest.ruleThatCanMoveASaleByTwoDatesConflictsWithADateColumnThere` |
 | W536 | [A file without ids counted again under another date or source](loading/w536-equal-inputs.md) | Fixed for exact copies | `RepeatedLoadTest.equalBasketsUnderAnotherKeyNeedAdditional` |
 | W537 | [A source repeated a till's adopted baskets](loading/w536-equal-inputs.md) | Fixed | `LoadContractTest.newSourceNeedsAdditionalBesideAdoptedBasketsOfATill` |
-| W538 | [A till's decomposed accents made another item](loading/w538-decomposed-items.md) | Open; the fix was undone | `DecomposedItemsTest` (expected to fail) |
+| W538 | [A till's decomposed accents made another item](loading/w538-decomposed-items.md) | Open; two fixes were undone | `DecomposedItemsTest` (expected to fail) |
 | W541 | [An id's time lost its offset in the upgrade, and counted twice](loading/w541-adopted-receipts.md) | Fixed | `AdoptedReceiptsTest.timeWithAnOffsetIsRefusedBesideOneWithout` |
 | W542 | [`adopt` skipped an emptied date](loading/w541-adopted-receipts.md) | Fixed | `AdoptedReceiptsTest.overwrittenReceiptsOfAnEmptyDateGetTheAdoptedFields` |
 | W543 | [A reload restored the voids of 0.4.0](loading/w541-adopted-receipts.md) | Fixed | `AdoptedReceiptsTest.voidWithoutATombstoneOutlastsAnUpsertUntilItExpires` |
@@ -165,6 +170,8 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W662 to W669 | [Checks missed a second notation or a second file](readers/w662-w669-second-notations.md) | Fixed | `cell-cases.txt`, `InputOptionsTest.comparesCellsAcrossFilesOfOneTable` |
 | W880 | [`kr-5.00` passed the check for returns](loading/w880-currency-before-the-sign.md) | Fixed | `cell-cases.txt` |
 | W905 | [The first file of a new feed had no creation time](loading/l900-inherited-position.md) | Fixed; no release had it | `FeedFilesTest.fileOfAnotherProgramInTheDoneDirectoryIsNotLoaded` |
+| W1000, O904, O1006 | [`Q-5` counted as a sale, and `FR-01` was refused](loading/w1000-column-decides-the-sign.md) | Fixed | `cell-cases.txt` |
+| W1200 | [An erased receipt returned after a rollback](security/w1200-erasure-after-a-rollback.md) | Fixed | `ErasureTest.recordAlsoHasTheKeyOfTheReleaseBefore` |
 | L185 | [An upgrade accepted a loss that no operator had accepted](membership/l185-upgrade-accepts-a-loss.md) | Fixed | `EarlierReleasesTest.writeThatOnlyASpareOfAnEarlierEpochHoldsIsFetched` |
 | L274 | [`erase` could not spare the other receipts with a reused number](loading/l274-erasure-of-reused-numbers.md) | Fixed by date options | `ErasureTest.keepsTheReceiptsOfOtherDatesThanTheNamedOnes` |
 | O140, O186 | [`replace-node` of a spare and `restore-site` succeeded without their effect](tests/t10-weaker-after-site-epochs.md) | Fixed | `LostNodeTest`, `SpareRecoveryTest` |
@@ -215,7 +222,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W79 | [A watch missed its loss of exactness](queries/w79-watch-loss-of-exactness.md) | Fixed | `OutdatedCountsTest.watchReportsItsLossOfExactnessWhileASiteIsUnreachable` |
 | W86, W95 | [A former coordinator disk answered from an outdated catalog](coordinators/w86-former-disk-outdated-catalog.md) | Fixed | `LostChangesTest` |
 | W84 | [A large part of an undated load counted twice](loading/w84-reordered-part.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
-| W85 | [`--replace-dates` repeated an edited file of another date](loading/w85-replacement-by-edited-file.md) | A limit | `SnapshotLoadingTest.equalBasketsOfAnotherSiteOrDateCount` |
+| W85 | [`--replace-dates` repeated an edited file of another date](loading/w85-replacement-by-edited-file.md) | A limit | `SnapshotLoadingTest` |
 | W91 | [A dated load counted twice beside a concurrent undated one](loading/w91-overtaken-dated-load.md) | Gone | `SpreadTest.spreadLoadThatACopyOvertakesSendsNoBasket` |
 | W94 | [Python's `day_start` moved dates without a time to the previous day](loading/w94-python-day-start.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | W101 | [`--day-start` misdated a table with separate date and time columns](readers/w101-day-start-time-column.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
@@ -232,9 +239,9 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W138 | [A removed receipt returned with its file](loading/l65-o128-explicit-keys.md) | Fixed | `ReceiptLoadingTest.receiptThatATillHasRemovedDoesNotReturnWithItsFile`, `voidWithAWrongDateIsReported` |
 | W110 | [A Parquet duration named `timestamp` became the date column](readers/w110-duration-as-date-column.md) | Fixed | `InputOptionsTest.readsPandasPeriodsAndRefusesDurationsAsDates` |
 | W111 | [A time zone west of UTC moved dates that are padded with UTC midnight](readers/w111-time-zone-padded-dates.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
-| W112 | [The date options were ignored when an unused column was compared with `--date`](readers/w112-options-for-unused-dates.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
+| W112 | [The date options were ignored when an unused column was compared with `--date`](readers/w112-options-for-unused-dates.md) | Gone | `InputOptionsTest` |
 | W126 | [A basket column silently lost its role as the date or site](readers/w126-date-in-basket-column.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
-| W127 | [A `date=` or `store=` directory was ignored unless the given path had it](readers/w127-partition-relative-path.md) | Gone: no clock gives a date | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
+| W127 | [A `date=` or `store=` directory was ignored unless the given path had it](readers/w127-partition-relative-path.md) | Gone: no clock gives a date | `InputOptionsTest` |
 | W128 | [Python ignored dates and sites in a frame's index](readers/w128-python-index-ignored.md) | Fixed | `test_unnamed_index_level_is_refused`, `test_baskets_with_an_index_of_dates_or_sites_are_refused` |
 | W129 | [`ingest` ignored an unused column of pandas periods](readers/w129-parquet-period.md) | Gone | `InputOptionsTest.readsPandasPeriodsAndRefusesDurationsAsDates` |
 | W134 | [Dates and sites in a basket column or index are not always recognized](readers/w134-unrecognized-keys.md) | Gone: no clock gives a date | `InputOptionsTest.readsOrRefusesTable` |
@@ -285,13 +292,15 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | S569 | [The feed logged whole receipts](loading/c563-ingest-blames-the-file.md) | Fixed | `DirectoryFeedTest.refusalInTheLogHasNoBasket` |
 | S651 to S653 | [The audit log missed requests, and `status` showed masked sizes](security/s651-s653-audit-log-and-status.md) | Fixed | `AuditLogTest`, `ScopeDisclosureTest.statusOmitsTheSizesBelowTheMask` |
 | S661 | [A node with an expired certificate kept its connections](security/s661-expired-certificate.md) | Fixed | `MutualTlsTest.closesAnOpenConnectionWhenItsCertificateExpires` |
-| S700 | [An absent site gives away the baskets of its pool](security/s700-absent-sites-and-saved-scopes.md) | Open | `AbsentSiteDisclosureTest.knownBugAbsentSiteRevealsNoCountOfItsPool` |
-| S701 | [Saved scopes outlive a rise of `minDisclosedCount`](security/s700-absent-sites-and-saved-scopes.md) | Open | `DeploymentKnownBugsTest.raisedMinDisclosedCountHidesASavedScope` |
+| S700 | [An absent site gives away the baskets of its pool](security/s700-absent-sites-and-saved-scopes.md) | Fixed | `OutageDisclosureTest`, `ScopeIsolationTest.answersOfAllOutages*` |
+| S701 | [Saved scopes outlive a rise of `minDisclosedCount`](security/s700-absent-sites-and-saved-scopes.md) | Fixed | `OutageDisclosureTest.raisedSettingHidesTheResultsOfScopesThatItRefuses` |
 | S702, S703 | [An absent site unmasked a grouped count, or escaped the check of tags](security/s700-absent-sites-and-saved-scopes.md) | Fixed | `AbsentSiteDisclosureTest` |
-| S704, S705 | [A returning node is ready with erased items](security/s704-files-that-erase-misses.md) | Open | `ErasureTest.knownBugReturningNodeWithAnArchiveIsNotReady`, `ErasureTest.knownBugResumedSpareIsNotReadyWithTheItems` |
+| S704, S705 | [A returning node was ready with erased items](security/s704-files-that-erase-misses.md) | Fixed | `ErasureReadinessTest` |
 | S706 | [`erase` missed what a killed `restore` had left](security/s704-files-that-erase-misses.md) | Fixed | `EraseCommandTest.itemsLeaveAnswersFilesAndLaterBackups` |
-| S707, S709, S710 | [Tokens have too much authority, or keep it](security/s707-excess-authority.md) | Open | `DeploymentKnownBugsTest` |
-| S708 | [The authority has no name constraints](security/s707-excess-authority.md) | Open | `ClusterInitTest.knownBugAuthorityIsValidOnlyForTheHostsOfTheCluster` |
+| S707, S710 | [Sites received the administrator token, and an ingestion token purged](security/s707-excess-authority.md) | Fixed | `SiteAuthorityTest` |
+| S708, S709, O723 | [Browsers' trust, retired machines, and a truncated `revoked.pem`](security/s707-excess-authority.md) | Fixed | `DeploymentAccessTest` |
+| S1201 | [A running client keeps the revocation list of its start](security/s707-excess-authority.md) | Open | `ClusterInitTest.knownBugRunningClientSkipsACoordinatorThatIsRevokedLater` |
+| S1202 | [`erase` missed an expired batch that only a peer held](security/s1202-batch-that-only-a-peer-holds.md) | Fixed | `ErasureTest.receiptThatOnlyTheReplicaStillHoldsIsRemovedButNotKeptOut` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](queries/c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](queries/c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](coordinators/c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |
@@ -361,17 +370,30 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C672 | [Concurrent first pages exhausted it](results/c670-c674-coordinator-heap.md) | Fixed | `ResultStoreTest.concurrentFirstPagesWaitForTheMemoryOfTheirSnapshots` |
 | C673 | [NDJSON downloads of long names exhausted it](results/c670-c674-coordinator-heap.md) | Fixed | `ResultStoreTest.downloadOfLongNamesEncodesNoMoreAheadThanItReserves` |
 | C675 | [A comparison could need more than the heap](results/c670-c674-coordinator-heap.md) | Fixed | `AnswerMemoryTest.comparisonThatExceedsTheHeapIsTooLarge` |
-| C699 | [A copy whose disk blocked in `write` was never replaced](sites/c699-blocked-write.md) | Fixed | `TimedDiskTest.writeThatHasNotReturnedMakesTheDiskSlow` |
-| C740, C741 | [An epoch change waits for a bad disk without a timeout](sites/c740-c741-epoch-change-waits-for-a-bad-disk.md) | Open | The site's `FailoverTest.copyRestartsBesideAStalledSpare`, `nodeRestartsBesideAnIdleFailedDisk`, `handoverBesideAnIdleFailedSpareKeepsTheSiteWritable` (expected to fail) |
-| C743 | [Blocked checkpoint writes take every scan thread](sites/c743-checkpoint-blocks-a-scan-thread.md) | Open | The site's `BorderMaintenanceTest.checkpointBlocksNoScanThread` (expected to fail) |
-| C744, C745 | [A leader keeps leading with disk faults that its probe misses](coordinators/c744-c745-disk-faults-that-the-probe-misses.md) | Open | `LeaderDiskTest.leaderWhoseReadsFailLeaves`, `SecuredFailoverTest.leaderThatCannotWriteItsAuditLogIsNotReady` (expected to fail) |
+| C699 | [A copy whose disk blocked in `write` was never replaced](sites/c699-blocked-write.md) | Fixed | `DiskMonitorTest.writeThatHasNotReturnedBlocksTheDisk` |
+| C740, C741 | [An epoch change waited for a bad disk without a timeout](sites/c740-c741-epoch-change-waits-for-a-bad-disk.md) | Fixed | `BadDiskSimulationTest`, the site's `FailoverTest` |
+| C743 | [Blocked checkpoint writes took every scan thread](sites/c743-checkpoint-blocks-a-scan-thread.md) | Fixed | The site's `BorderMaintenanceTest.checkpointBlocksNoScanThread` |
+| C744, C745 | [A leader kept leading with disk faults that its probe missed](coordinators/c744-c745-disk-faults-that-the-probe-misses.md) | Fixed | `LeaderDiskTest.leaderWhoseReadsFailLeaves`, `SecuredFailoverTest.leaderThatCannotWriteItsAuditLogIsNotReady` |
 | C830 | [A rebuild that failed was repeated without end](queries/c830-endless-rebuild.md) | Fixed | `TierPolicyTest.failedRebuildIsNotRepeatedAtOnce` |
 | C860 | [A tier that filled the sites' capacity followed a launch in tiny steps](coordinators/c860-full-sites-end-the-prediction.md) | Fixed | `LaunchTest.tierFarAboveTheSitesCapacityPredictsSupersets`, `.tierAtTheSitesCapacityStillPollsAMargin`, `.saleOfALargeBundleDoesNotEndTheEarlyPollsOfANewItem`, `StepPlannerTest` |
 | C861 | [A new leader predicted nothing for a launch in progress](coordinators/c861-successor-forgets-a-launch.md) | Fixed | `LaunchTest.successorPredictsTheSupersetsOfANewItem` |
-| C862 | [An idle tier is discarded after packed site processes restart](coordinators/c862-idle-tier-discarded-after-a-restart.md) | Open | None |
+| C862 | [An idle tier was discarded after packed site processes restarted](coordinators/c862-idle-tier-discarded-after-a-restart.md) | Fixed | `PackedCopiesTest.capacityIncludesTheCopiesThatStartLater` |
 | C940 | [The cleaner stopped for followers that could not catch up](coordinators/c940-cleaner-waits-for-followers.md) | Fixed | `CleanerPacingTest` |
 | C941 | [Queries below 0.05% time out after large events at 600 sites](coordinators/c941-timeouts-at-the-limits.md) | Open | None; `replay --workload limits` at full size |
 | C942 | [A coordinator behind a slow link never copied the reply log](coordinators/c942-fetch-outlasts-its-timeout.md) | Fixed | `FetchLimitTest` |
+| C958, O959 | [Two commands in a cluster of mixed releases](membership/c958-mixed-releases.md) | Fixed | `ConfirmStateCommandTest`, `RetiredSiteUpgradeTest` |
+| C962, O963 | [The exchange of site tokens stopped loads](security/c962-site-tokens-and-coordinators.md) | Fixed | `SiteTokensTest`, `test_site_tokens.py` |
+| C1052 | [The probe of the disk hid a slow log](sites/c1052-probe-hides-a-slow-log.md) | Fixed | `DiskMonitorTest.fastProbesHideNoSlowLog` |
+| C1053, C1054 | [Nodes with bad disks abandoned every change of epoch](sites/c1053-stalling-disks-abandon-every-epoch.md) | Fixed | `SlowDiskTest.idleSiteWhoseDisksStallTogetherKeepsItsEpoch` |
+| C1100 | [A repeated refresh kept its whole report](sites/c1100-c1108-uncharged-memory-at-sites.md) | Fixed | `PackedCopiesTest.repeatedRefreshesKeepOnlyTheChangesThatFit` |
+| C1101 | [A download with `values` exhausted a coordinator's heap](coordinators/c1101-c1107-uncharged-memory-at-the-leader.md) | Fixed | `AnswerMemoryTest.valuesThatExceedTheHeapAreTooLarge` |
+| C1102 | [Lookups and their mappings exhausted a site's heap](sites/c1100-c1108-uncharged-memory-at-sites.md) | Fixed | `IdleTierMemoryTest.lookupsWithLargeMappingsRunOneAtATime` |
+| C1103 | [The mappings of item groups exhausted a coordinator's heap](coordinators/c1101-c1107-uncharged-memory-at-the-leader.md) | Fixed | `TierMemoryTest.mappingsCountOnceTowardTheScopedBudget` |
+| C1104 | [Tags were kept on the heap](sites/c1100-c1108-uncharged-memory-at-sites.md) | Fixed | `SegmentTest.tagsAreStoredOutsideTheHeap` |
+| C1105 | [The limit of items ignored the replica's process](sites/c1100-c1108-uncharged-memory-at-sites.md) | Fixed | `SiteRoutesTest.itemsOfOtherSitesInTheProcessOfTheReplicaCountTowardTheLimit` |
+| C1106 | [Steps, forks and predictions did not wait for the account](coordinators/c1101-c1107-uncharged-memory-at-the-leader.md) | Fixed | `TierMemoryTest.largeStepWaitsForTheAccountWhileSmallTiersGoOn`, `EngineMemoryTest` |
+| C1107 | [The excesses of a refresh are not limited](coordinators/c1101-c1107-uncharged-memory-at-the-leader.md) | Open | expected to fail: `TierMemoryTest.refreshStaysWithinTheAccount` |
+| C1108 | [A largest batch is parsed beside a full account](sites/c1100-c1108-uncharged-memory-at-sites.md) | Open | expected to fail: `BatchReaderTest.loneBatchWaitsForAFullAccount` |
 | O1 | [An added spare never took over](membership/o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](membership/o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](coordinators/o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |
@@ -430,34 +452,34 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O59 | [A query of another site evicted the only vector of an absent site](queries/o59-evicted-absent-vector.md) | Fixed | `TierMemoryTest.scopedQueryDoesNotEvictTheOnlyVectorOfAnAbsentSite` |
 | O60 | [A packed process refuses a fork for the counts that it shares](queries/o60-fork-charged-in-full.md) | Open | expected to fail: `PackedCopiesTest.forkWithoutNewItemsetsIsAccepted` |
 | O61 | [With a site down, a lower threshold got `OVERLOADED`](queries/o61-fork-beside-absent-site.md) | Fixed | `TierMemoryTest.forkReplacesItsParentBesideAnAbsentSite` |
-| O62 | [A refused fork discards an absent site's vector](queries/o62-refused-fork-loses-vector.md) | Open | expected to fail: `TierMemoryTest.refusedForkKeepsTheVectorOfAnAbsentSite` |
+| O62 | [A refused fork discarded an absent site's vector](queries/o62-refused-fork-loses-vector.md) | Fixed | `TierMemoryTest.refusedForkKeepsTheVectorOfAnAbsentSite` |
 | O63 | [An undated receipt file of 0.1.0 could not be appended to on the same day](loading/o63-appended-undated-receipts.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | O64 | [A late receipt was refused after an upgrade](loading/o64-late-receipt-after-upgrade.md) | Gone | `UpgradeTest.loadedFilesAreSkippedOrRefusedWithAndWithoutAdoption` |
 | O67 | [A slow `restore-site` ran twice](membership/o67-repeated-restore.md) | Fixed | `MembershipCommandsTest.slowChangeWithAnUnusedBodyGetsItsReply` |
-| O69 | [The results of a cut-off leader got 410](results/o69-partitioned-owner.md) | Partly fixed | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
-| O73 | [A watch kept a tier of obsolete itemsets in memory](queries/o73-watch-keeps-obsolete-itemsets.md) | Open | expected to fail: `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted` |
-| O75 | [Nightly files of 0.3.0 were refused without an upgrade step](readers/o75-refusals-without-upgrade-step.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
+| O69 | [The results of a cut-off leader got 410](results/o69-partitioned-owner.md) | Partly fixed; the rest is a limit | `PartitionedLeaderTest`; expected to fail: `ResultLifetimeTest.resultOfAnOwnerThatOnlyClientsReachDoesNotExpire` |
+| O73 | [A watch kept a tier of obsolete itemsets in memory](queries/o73-watch-keeps-obsolete-itemsets.md) | Fixed | `TierMemoryTest.watchDoesNotKeepObsoleteItemsetsFromBeingEvicted` |
+| O75 | [Nightly files of 0.3.0 were refused without an upgrade step](readers/o75-refusals-without-upgrade-step.md) | Gone | `InputOptionsTest` |
 | O76 | [Python refused rows that `ingest` loads](readers/o76-python-refused-rows.md) | Fixed | `test_rows_are_grouped_by_the_named_columns`, `test_ids_equal_those_of_ingest` |
 | O77 | [Two kinds of views that 0.3.0 saved did not open](results/o77-earlier-saved-views.md) | Fixed | `BasketReaderTest.categoryWithDirectionMarksNeedsAnOption` |
-| O90 | [A Parquet duration was refused as a date](readers/o90-parquet-duration.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
-| O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](loading/w85-replacement-by-edited-file.md) | Gone | `SnapshotLoadingTest.equalBasketsOfAnotherSiteOrDateCount` |
+| O90 | [A Parquet duration was refused as a date](readers/o90-parquet-duration.md) | Gone | `InputOptionsTest` |
+| O91 | [`--replace-dates` refuses some standing orders, or is slow after an upgrade](loading/w85-replacement-by-edited-file.md) | Gone | `SnapshotLoadingTest` |
 | O92 | [A leader with a full disk ended watches with a permanent error](coordinators/o92-stopped-server-hides-documents.md) | Fixed | `LeaderDiskTest.leaderThatLeavesKeepsItsDocumentsForRunningRequests` |
-| O94 | [An unused date that equalled `--date` was refused](readers/o94-equal-unused-date.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
-| O95 | [At a level, an existing category was refused as unknown](results/o95-category-at-a-level.md) | Partly fixed | `ItemCatalogTest`, `ResultLabelsTest`; expected to fail: `ResultLabelsTest.version2ResultOfALevelKeepsACategoryWithoutValues` |
+| O94 | [An unused date that equalled `--date` was refused](readers/o94-equal-unused-date.md) | Gone | `InputOptionsTest` |
+| O95 | [At a level, an existing category was refused as unknown](results/o95-category-at-a-level.md) | Fixed | `ItemCatalogTest`, `ResultLabelsTest` |
 | O96 | [A retired site that keeps running acknowledges writes](membership/o96-retired-site-accepts-writes.md) | Fixed | `ConfirmedSettingsTest.retiredSiteRefusesNewWritesUntilItIsAddedAgain` |
 | O99 | [A paused copy of another site delayed each plan of `ingest`](queries/o99-paused-site-delays-each-plan.md) | Gone | `SeveralSitesTest.siteThatIsDownDoesNotStopTheOthers` |
 | O102 | [An appended file of a loaded directory is refused when it is listed](loading/o102-appended-file-of-directory.md) | Gone | `SnapshotLoadingTest.otherContentOfALoadedDateIsRefused` |
 | O103 | [A dated load got 503 while the site's clocks disagreed](loading/o103-dated-load-needed-clocks.md) | Gone | `ReceiptLoadingTest.nightlyFileSendsTheSameRequestsToAFullWindowAsToAnEmptyOne` |
 | O107 | [`getBatch` with an empty id returned another batch](clients/o107-empty-batch-id.md) | Fixed | `BordermineClientTest.rejectsAnEmptyBatchId` |
-| O109 | [Another site's equal baskets refuse a replacement](loading/o109-unrelated-replacement-refused.md) | Gone | `SnapshotLoadingTest.equalBasketsOfAnotherSiteOrDateCount` |
+| O109 | [Another site's equal baskets refuse a replacement](loading/o109-unrelated-replacement-refused.md) | Gone | `SnapshotLoadingTest` |
 | O122 | [A restricted query exceeded the result limit](queries/o122-restricted-result-limit.md) | Fixed | `OutdatedCountsTest.limitAppliesToARestrictedResultOfAWiderTier`, `approximateAnswerStaysWithinTheResultLimit` |
 | O108 | [Eight standing orders refused a dated backfill](loading/o108-standing-orders-refused-backfill.md) | Gone | `AdoptCommandTest.fileIsRefusedBesideABatchThatIsDatedByItsArrival` |
-| O120 | [A packed site that an earlier release had retired could not return](membership/o120-retired-packed-site.md) | Open | Expected to fail: `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` |
+| O120 | [A packed site that an earlier release had retired could not return](membership/o120-retired-packed-site.md) | Fixed | `MembershipCommandsTest.packedSiteThatAnEarlierReleaseRetiredIsAddedAgain` |
 | O121 | [A click on a tab was lost after a typed threshold](console/o121-lost-tab-click.md) | Fixed | `input.test.js` |
 | O123 | [Real sales at 00:00 or at UTC midnight were refused](readers/o123-sales-at-midnight-refused.md) | Gone | `InputOptionsTest.readsOrRefusesTable` |
 | O124 | [With one copy down, analysts' queries waited after a coordinator's start](coordinators/o124-analysts-wait-after-start.md) | Fixed | `OutdatedBundleTest.queryAfterARestartDoesNotWaitForAStoppedCopy` |
-| O125 | [Three spellings of `--date` in an unused column are refused](readers/o125-unused-date-spellings.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
-| O126 | [The checks of directories and indexes refused valid loads](readers/o126-valid-loads-refused.md) | Gone | `InputOptionsTest.otherColumnNeverRefusesNamedColumns` |
+| O125 | [Three spellings of `--date` in an unused column are refused](readers/o125-unused-date-spellings.md) | Gone | `InputOptionsTest` |
+| O126 | [The checks of directories and indexes refused valid loads](readers/o126-valid-loads-refused.md) | Gone | `InputOptionsTest` |
 | O540 | [Tag values with one hash counted as one](loading/o540-tag-hashes.md) | Fixed | `TaggedLoadTest.valuesWithOneStringHashCountSeparately` |
 | O562 | [`expire --source` missed a followed file](loading/l555-follow-order.md) | Fixed | `DirectoryFeedTest.eachFileWithoutIdsIsItsOwnSource` |
 | O566, O568 | [A disk error rejected valid files](loading/c563-ingest-blames-the-file.md) | Fixed | `StorageFailuresTest` |
@@ -466,19 +488,18 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O623 to O630 | [Ordinary files were refused, or the advice failed](readers/o623-refused-files-and-advice.md) | Fixed | `cell-cases.txt`, `OutputOptionsTest`, `MineCommandTest.adviceForCatalogNamesNoOption` |
 | O577 | [The feed rejected files while a reinsertion was pending](loading/l570-follow-guesses.md) | Fixed | `DirectoryFeedTest.fileWaitsWhileItsSiteAwaitsAReinsertion` |
 | O711 | [A former host ended a client's failover](clients/o711-clients-and-absent-nodes.md) | Fixed | `BordermineClientTest.leavesANodeThatNoLongerHasTheSite`, `test_absent_nodes.py` |
-| O712, O713 | [An absent site stops or delays Python's other loads](clients/o711-clients-and-absent-nodes.md) | Open | `test_absent_nodes.py` |
-| O714 | [The limit of tag values refuses a load after other writes](clients/o711-clients-and-absent-nodes.md) | Open | `DeploymentKnownBugsTest.limitOfTagValuesRefusesALoadBeforeAnyWrite` |
+| O712, O713 | [An absent site stopped or delayed Python's other loads](clients/o711-clients-and-absent-nodes.md) | Fixed | `test_absent_nodes.py` |
+| O714 | [The limit of tag values refused a load after other writes](clients/o711-clients-and-absent-nodes.md) | Fixed | `SeveralSitesTest.limitOfTagValuesAtOneSiteStopsAllWrites` |
 | O715, O716 | [2 GiB of item text, and the redirect of a long URL, failed](clients/o711-clients-and-absent-nodes.md) | Fixed | `test_large_tables.py`, `HttpServerTest.redirectsTheLongestUrl` |
-| O717, O718 | [Values were refused to a saved view, and with `allowLag: unreachable`](results/o717-values-and-shared-scans.md) | O718 fixed; O717 open, its fix undone | `ValuesTest` |
+| O717, O718 | [Values were refused to a saved view, and with `allowLag: unreachable`](results/o717-values-and-shared-scans.md) | Fixed | `ValuesTest` |
 | O719 | [A shared scan passed its refusal to current results](results/o717-values-and-shared-scans.md) | Fixed | `TierLifecycleTest.sharedScanAtAReclaimedPositionRefusesOnlyItsOwnLookup` |
-| O720 | [The console cuts a number at the table's edge](results/o717-values-and-shared-scans.md) | Open | `measures.test.js` |
+| O720 | [The console cuts a number at the table's edge](results/o717-values-and-shared-scans.md) | Fixed | `measures.test.js` |
 | O721, O722 | [`FeedStale` ignored old dates; `replace-node --with` kept a dead node](membership/o721-feed-alert-and-named-spare.md) | Fixed | `ClusterMetricsTest`, `RemovedSpareTest.deadCopyIsRemovedIfItsSuccessorIsNamed` |
-| O723, O724 | [A truncated `revoked.pem` stops a start, and a lost result a backup](security/s707-excess-authority.md) | Open | `ClusterInitTest.knownBugNodeStartsWithATruncatedRevocationList`, `LostDocumentBackupTest` |
+| O724 | [A lost result stops the coordinators' backup](security/s707-excess-authority.md) | Open | Expected to fail: `LostDocumentBackupTest` |
 | O674 | [A large comparison refused itself](results/c670-c674-coordinator-heap.md) | Fixed | `AnswerMemoryTest.comparisonRepeatsAScopeThatWasRefusedBesideTheOther` |
-| O746, C747, O748 | [Idle tiers and dropped plans keep a site's memory](sites/o746-o748-memory-of-idle-tiers.md) | Open | `IdleTierMemoryTest` (expected to fail) |
-| O749, O752, O753 | [`RESULT_TOO_LARGE` for results within the limit](queries/o749-o752-o753-false-size-refusals.md) | Open | `FalseRefusalTest`, `OutdatedCountsTest.uncountedExpiryRefusesNoTopKStep` (expected to fail) |
+| O746, C747, O748 | [Idle tiers and dropped plans kept a site's memory](sites/o746-o748-memory-of-idle-tiers.md) | Fixed | `IdleTierMemoryTest`, `TierMemoryTest.idleScopedTiersReturnTheMemoryOfTheirSites` |
 | O750, O751 | [The reply log fills its disk, and a failed move loses a forecast](coordinators/o750-o751-reply-log-on-a-full-disk.md) | Fixed | `ReplyLogTest.failedMoveKeepsTheForecast`, `ReplyLogSizeTest.almostFullDiskDelaysRefreshesAfterAFailedWrite`, `LogSpaceTest` |
-| O773 | [A correction is rejected if two clocks are ahead](loading/l770-follow-growth.md) | Open | `FeedOrderTest.correctionAppliesAfterAnExportWhoseClockIsFurtherAhead` |
+| O773 | [A correction is rejected if two clocks are ahead](loading/l772-uncertain-order.md#limits) | A limit, with a safe default | `FeedOrderTest.fileWhoseClockIsLessFarAheadIsReportedUntilItIsLoadedManually` |
 | O774 | [A title made a new file a repair](loading/l770-follow-growth.md) | Fixed for a title of one cell; no release had it | `FeedOrderTest.newFileWithTheNameOfADeletedRejectedOneHasItsOwnTime` |
 | O775 | [A grown file was rejected for another file's void](loading/l770-follow-growth.md) | Fixed; no release had it | `FeedFilesTest.grownFileIsDoneIfAnotherHasVoidedItsReceipt` |
 | O790 | [Comparisons that waited for a slow site got `OVERLOADED`](results/o790-o792-false-refusals.md) | Fixed | `AnswerMemoryTest.comparisonRepeatsAScopeThatWasDroppedWhileTheOtherWaited` |
@@ -488,9 +509,14 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O831 | [The console kept calling an unreachable site slow](console/o831-late-site-stays-slow.md) | Fixed | `outages.test.js` |
 | O850 | [Failed writes deleted the records that a restart needs](coordinators/o850-failed-checkpoint-loses-tier.md) | Fixed | `CoordinatorRestartTest.failedCheckpointsDeleteNothingThatARestartNeeds` |
 | O851 | [A follower with a short disk never caught up](coordinators/o851-follower-with-short-disk.md) | Fixed | `ReplyLogSizeTest.returningFollowerWithAShortDiskCatchesUp` |
-| O901 | [Complete files without a final line break were refused](loading/l900-inherited-position.md) | Narrowed | `FeedFilesTest.earlierRowsShowThatTheLastKeyIsComplete` |
-| O903 | [A second re-export of a rejected file is rejected](loading/l900-inherited-position.md) | Open | `FeedOrderTest.secondReExportOfARejectedFileApplies` |
-| O904 | [A code in a column named like a price is refused](loading/l900-inherited-position.md) | Open | `FeedFilesTest.codeThatStartsLikeACurrencyIsNoReturn` |
+| O901 | [Complete files without a final line break were refused](loading/l1002-last-line-and-copies.md) | Fixed, except a line that would replace or void by a key that may be truncated | `FeedFilesTest.newReceiptNeedsNoFinalLineBreakAfterAnyKey` |
+| O749 | [Long baskets at a small site refuse a small result](queries/o749-o752-o753-false-size-refusals.md) | Partly fixed | expected to fail: `FalseRefusalTest.longBasketsAtOneOfManySmallSitesRefuseNoSmallResult` |
+| O752 | [An extrapolation refuses a result that fits](queries/o749-o752-o753-false-size-refusals.md) | Open | expected to fail: `FalseRefusalTest.resultWhoseGrowthEndsIsAnswered` |
+| O753 | [A slow site's expired itemsets refused a `topK` search](queries/o749-o752-o753-false-size-refusals.md) | Fixed | `ConvergedAnswerTest.topKWaitsForASlowSiteOnlyBeforeItWouldFail`, `OutdatedCountsTest.uncountedExpiryRefusesNoTopKStep` |
+| O960 | [The pages of 0.5.0 disagreed in 14 places](clients/o960-contradictions.md) | Fixed | None: documents only |
+| O1001 | [Tables with one reading were refused](loading/w1000-column-decides-the-sign.md) | Fixed | `cell-cases.txt`, `InputOptionsTest.cellWithTheWholeValueShowsThatItIsNoConjunction` |
+| O1010 | [Python loads no site if an assumed day rule fails](clients/o711-clients-and-absent-nodes.md) | Open | `test_absent_nodes.py` (expected to fail) |
+| O1051 | [A restore of all disks finalized an upgrade](membership/o1051-restore-finalizes-upgrade.md) | Fixed | `InitialSettingsTest.restoredSitesFinalizeNoUpgrade` |
 | L80 | [A disk from before three empty starts overwrote the current log](coordinators/l80-abandoned-raft-history.md) | Fixed | `AbandonedHistoryTest` |
 | C80 | [An old disk from a time of wrong clocks could not catch up](sites/c80-old-disk-with-future-times.md) | Fixed | `LogBaseTest.oldDiskFromATimeOfWrongClocksCatchesUp` |
 | C58 | [A leader with a slow disk went on leading](../decisions/slow-leader-disk.md) | Fixed | `LeaderDiskTest.leaderWithSlowSyncsHandsOverAndStaysInTheGroup` |
@@ -531,4 +557,4 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O350, O351 | [Slow links carried half their rate](../decisions/lossy-links.md#causes) | Fixed | `MutualTlsTest.fullChunkTakesOneRecord`, `BulkWindowTest.fillsLinkAgainAfterARetransmission` |
 | O352 | [A cancelled reply still took its time on the uplink](../decisions/lossy-links.md#causes) | Fixed | `BorderServiceTest.cancelledReplyFreesTheUplink` |
 | O360 | [A query, count or trend outlasted its timeout](queries/o360-timeout-of-a-count.md) | Fixed | `ScopeDisclosureTest.timeoutIncludesTheChecksOfTheScope` |
-| O361 | [`unlistedUpperBound` rose at one cut, while it stayed true and below `minCount`](../measurements/fault-check.md#the-eighth-check) | Open | Expected to fail: `ApproximationTest.unlistedBoundBelowTheMinimumCountDoesNotRiseAtOneCut` |
+| O361 | [`unlistedUpperBound` rose at one cut](results/o361-unlisted-bound.md) | Fixed | `ApproximationTest` |

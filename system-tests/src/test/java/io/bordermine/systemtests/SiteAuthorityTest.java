@@ -98,6 +98,13 @@ final class SiteAuthorityTest {
   }
 
   @Test
+  void siteRefusesATrustedTokenThatAnotherClientSends() throws Exception {
+    runCredentialCommand("issue-token", "auditor", "--role=trusted");
+    String token = Files.readString(directory.resolve("tokens/auditor.token")).strip();
+    assertEquals(403, sendRequest("north-primary", "PUT", "/v1/sites/north/batches/denied", token));
+  }
+
+  @Test
   void administratorTokenIsNotSentToTheUrlOfASite() throws Exception {
     Commands.runBordermine(
             "retained",

@@ -665,7 +665,7 @@ final class TagsTest {
                     RequestBody.ofJson(Map.of("sites", List.of("south"))))));
     assertRefused(
         ErrorCode.PERMISSION_DENIED,
-        "requires ingestion access",
+        "requires a token that names it",
         () ->
             trusted.insertBatch(
                 "north",
