@@ -203,8 +203,6 @@ public final class ResultStore implements AutoCloseable {
 
     public void setBaskets(QueryEngine.Scope scope, QueryEngine.AnsweredCut cut) {
       synchronized (ResultStore.this) {
-        entry.mappingReservation.close();
-        entry.mappingReservation = budget.reserveMapping(scope.baskets());
         chargeEntry(entry, -1);
         entry.baskets = Result.SiteSubsets.of(cut, scope);
         chargeEntry(entry, 1);
@@ -320,7 +318,9 @@ public final class ResultStore implements AutoCloseable {
               null,
               null);
       if (id != null) {
-        return addEntry(id, new Entry(owner.clientId(), result, description, storages, retention));
+        var entry = new Entry(owner.clientId(), result, description, storages, retention);
+        entry.mappingReservation = budget.reserveMapping(scope.baskets(), view.catalog());
+        return addEntry(id, entry);
       }
       // Only the lease has the filter, which is charged to its request.
       Lease lease =
@@ -619,6 +619,7 @@ public final class ResultStore implements AutoCloseable {
   private synchronized Lease addEntry(String id, Entry entry) {
     Entry existing = entriesById.putIfAbsent(id, entry);
     if (existing != null) {
+      entry.mappingReservation.close();
       return new Lease(existing);
     }
     entriesByClient.computeIfAbsent(entry.clientId, _ -> new HashSet<>()).add(entry);

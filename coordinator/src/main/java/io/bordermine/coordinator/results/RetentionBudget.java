@@ -2,6 +2,7 @@ package io.bordermine.coordinator.results;
 
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
+import io.bordermine.core.analysis.ItemCatalog;
 import io.bordermine.core.plan.PlanScope;
 import io.bordermine.core.result.CountSnapshot;
 import io.bordermine.runtime.MemoryAccount;
@@ -31,6 +32,9 @@ final class RetentionBudget {
 
   /** Storing fewer rows takes milliseconds. */
   private static final int MIN_RESERVED_ROW_COUNT = 1 << 16;
+
+  /** A copy of a catalog shares its items. */
+  private static final long BYTES_PER_CATALOG_ITEM = 48;
 
   private static final long SORT_BYTES_PER_ROW = 12;
 
@@ -71,14 +75,35 @@ final class RetentionBudget {
     }
   }
 
-  /** Charges the mapping of a result's {@code scope} once, or fails with {@code OVERLOADED}. */
-  MemoryAccount.Reservation reserveMapping(PlanScope scope) {
+  /**
+   * Charges the mapping of a result's {@code scope}, and the {@code catalog} that has its item
+   * groups, once each. Fails with {@code OVERLOADED}.
+   */
+  MemoryAccount.Reservation reserveMapping(PlanScope scope, ItemCatalog catalog) {
     if (scope.mapping() == null) {
       return () -> {};
     }
+    // An empty budget admits both, so that no result is refused for good.
+    boolean isFirst = mappingMemory.getUsedBytes() == 0;
+    var mapping = reserveObject(scope.mapping(), scope.estimateEntryBytes(), isFirst);
+    try {
+      var items = reserveObject(catalog, BYTES_PER_CATALOG_ITEM * catalog.getItemCount(), isFirst);
+      return () -> {
+        mapping.close();
+        items.close();
+      };
+    } catch (BordermineException e) {
+      mapping.close();
+      throw e;
+    }
+  }
+
+  private MemoryAccount.Reservation reserveObject(Object object, long byteCount, boolean isForced) {
+    int key = System.identityHashCode(object);
     var reservation =
-        mappingMemory.tryReserveBytes(
-            System.identityHashCode(scope.mapping()), scope.estimateEntryBytes());
+        isForced
+            ? mappingMemory.reserveBytes(key, byteCount)
+            : mappingMemory.tryReserveBytes(key, byteCount);
     if (reservation == null) {
       throw new BordermineException(
           ErrorCode.OVERLOADED,

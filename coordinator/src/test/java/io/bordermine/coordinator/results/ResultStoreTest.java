@@ -2,6 +2,7 @@ package io.bordermine.coordinator.results;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -192,18 +193,18 @@ class ResultStoreTest {
     Map<String, String> values =
         IntStream.range(0, 100_000).boxed().collect(Collectors.toMap(String::valueOf, _ -> "a"));
     var shared = new ItemMapping(values);
-    var cut = new QueryEngine.AnsweredCut(new Cut(Map.of()), 1);
     BiConsumer<Integer, ItemMapping> adder =
         (index, mapping) ->
-            addResult(index, createListing(new long[plan.size()], true))
-                .setBaskets(
-                    new QueryEngine.Scope(Set.of(), new PlanScope(BasketPredicate.ALL, mapping)),
-                    cut);
+            addResult(
+                index,
+                createListing(new long[plan.size()], true),
+                new QueryEngine.Scope(Set.of(), new PlanScope(BasketPredicate.ALL, mapping)));
     IntStream.range(0, 10).forEach(index -> adder.accept(index, shared));
     IntStream.range(10, 12).forEach(index -> adder.accept(index, new ItemMapping(values)));
     var error =
         assertThrows(BordermineException.class, () -> adder.accept(12, new ItemMapping(values)));
     assertEquals(ErrorCode.OVERLOADED, error.getCode());
+    assertNull(store.findResult("r12"));
   }
 
   @Test
@@ -344,6 +345,10 @@ class ResultStoreTest {
   }
 
   private ResultStore.Lease addResult(int cut, ItemsetListing listing) {
+    return addResult(cut, listing, QueryEngine.Scope.ALL);
+  }
+
+  private ResultStore.Lease addResult(int cut, ItemsetListing listing, QueryEngine.Scope scope) {
     var answer =
         new Answer(
             Cut.EMPTY,
@@ -361,7 +366,7 @@ class ResultStoreTest {
         "r" + cut,
         "{}",
         answer,
-        QueryEngine.Scope.ALL,
+        scope,
         ResultView.ALL,
         new ResultStore.Owner("client", Runnable::run));
   }

@@ -6,6 +6,7 @@ import io.bordermine.core.WeakCache;
 import io.bordermine.core.plan.BasketPredicate;
 import io.bordermine.core.plan.ItemMapping;
 import io.bordermine.core.plan.PlanScope;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +49,11 @@ public final class ItemCatalog {
   private final SortedSet<String> levelNames;
   private final CatalogMatches fixedMatches;
   private final Map<String, Level> levelsByName = new ConcurrentHashMap<>();
-  private final Map<ItemView, Level> groupedLevels = new ConcurrentHashMap<>();
-  private final Map<ItemView, ItemCatalog> catalogsWithGroups = new ConcurrentHashMap<>();
+
+  // Each view has the size of the catalog, and no budget, so the collector may clear it.
+  private final Map<ItemView, SoftReference<Level>> groupedLevels = new ConcurrentHashMap<>();
+  private final Map<ItemView, SoftReference<ItemCatalog>> catalogsWithGroups =
+      new ConcurrentHashMap<>();
 
   /**
    * The item group that counts in place of each code, in a catalog without {@link #levelValues}.
@@ -204,11 +209,19 @@ public final class ItemCatalog {
   }
 
   private static <T> T getCached(
-      Map<ItemView, T> cache, ItemView view, Function<ItemView, T> factory) {
+      Map<ItemView, SoftReference<T>> cache, ItemView view, Function<ItemView, T> factory) {
     if (cache.size() >= MAX_CACHED_VIEW_COUNT && !cache.containsKey(view)) {
       cache.clear();
     }
-    return cache.computeIfAbsent(view, factory);
+    var result = new AtomicReference<T>();
+    cache.compute(
+        view,
+        (_, reference) -> {
+          T cached = reference == null ? null : reference.get();
+          result.set(cached == null ? factory.apply(view) : cached);
+          return new SoftReference<>(result.get());
+        });
+    return Objects.requireNonNull(result.get());
   }
 
   /**

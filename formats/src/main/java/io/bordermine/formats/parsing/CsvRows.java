@@ -37,6 +37,10 @@ public final class CsvRows {
           .build(handler, new InputStreamReader(input, UTF_8.newDecoder()))
           .forEach(consumer);
     } catch (CsvParseException e) {
+      // The library wraps even a full heap, which is no fault of the file.
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
       throw new InputException(handler.getLineNumber(), "malformed CSV: " + describeError(e));
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CharacterCodingException) {
