@@ -134,6 +134,25 @@ final class OutageDisclosureTest {
   }
 
   @Test
+  void widthOfARowShowsNoSmallCountOfAnAbsentSite() throws Exception {
+    insertText("south", 0, "tea\n".repeat(60) + "gin rum\n");
+    insertText("north", 0, "tea\n".repeat(6000) + "gin jam rum\n".repeat(200));
+    var _ =
+        analyst.runQuery(Map.of("minSupport", "0.5%", "maxLength", 1, "allowLag", "none"), _ -> {});
+    stopSite("south", false);
+    Map<String, ?> query = Map.of("minCount", 100, "maxLength", 2, "stopWhenConverged", true);
+    List<Long> widths =
+        download(analyst.runQuery(query, _ -> {}).resultId())
+            .valueStream()
+            .filter(row -> row.path("items").size() == 2)
+            .map(row -> row.path("upperBound").asLong() - row.path("lowerBound").asLong())
+            .toList();
+    assertEquals(3, widths.size());
+    KnownBugs.expectFailure(
+        "S1169", () -> assertEquals(1, widths.stream().distinct().count(), widths::toString));
+  }
+
+  @Test
   void smallDayStaysHiddenWhileTheSiteThatCoversItIsOff() throws Exception {
     for (String site : List.of("east", "south")) {
       insertPairs(site, 0, 10);

@@ -93,6 +93,13 @@ public record Result(
     }
   }
 
+  /** Returns whether its stored subsets lack the counts of a site. */
+  public boolean hasSubsetIntervals() {
+    return subsetSource instanceof StoredSubsets(ResultRows subsets)
+        && !subsets.exact()
+        && subsets.readTable().hasIntervals();
+  }
+
   /** Fails if the kind of {@code filter} depends on supersets that were not searched. */
   public void checkKind(ItemsetFilter filter) {
     Validation.checkArgument(

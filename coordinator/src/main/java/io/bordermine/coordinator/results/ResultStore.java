@@ -81,8 +81,8 @@ public final class ResultStore implements AutoCloseable {
     /** Where a save must check the scopes of the result. */
     final List<UncheckedScope> uncheckedScopes = new ArrayList<>();
 
-    /** Analysts may not read the result at a higher {@code minDisclosedCount}. */
-    volatile long maxDisclosedCount = Long.MAX_VALUE;
+    /** Analysts may not read the result at any other {@code minDisclosedCount}. */
+    volatile SettingRange permittedSettings = SettingRange.ALL;
 
     /** Where the sites have the baskets of an answer. */
     volatile Result.@Nullable SiteSubsets baskets;
@@ -220,14 +220,14 @@ public final class ResultStore implements AutoCloseable {
       }
     }
 
-    public void limitDisclosedCount(long maxCount) {
+    public void limitSettings(SettingRange range) {
       synchronized (ResultStore.this) {
-        entry.maxDisclosedCount = Math.min(entry.maxDisclosedCount, maxCount);
+        entry.permittedSettings = entry.permittedSettings.intersect(range);
       }
     }
 
-    public long getMaxDisclosedCount() {
-      return entry.maxDisclosedCount;
+    public SettingRange getPermittedSettings() {
+      return entry.permittedSettings;
     }
 
     public List<UncheckedScope> listUncheckedScopes() {

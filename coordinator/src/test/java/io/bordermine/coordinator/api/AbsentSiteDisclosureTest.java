@@ -9,6 +9,9 @@ import io.bordermine.coordinator.EngineStatus;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.QueryEngine.SiteCounts;
 import io.bordermine.coordinator.SiteWindow;
+import io.bordermine.coordinator.api.disclosure.PooledCountMask;
+import io.bordermine.coordinator.results.Disclosure;
+import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.Membership;
 import io.bordermine.core.SitePosition;
@@ -16,14 +19,18 @@ import io.bordermine.core.analysis.CountGroup;
 import io.bordermine.runtime.security.Token;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** What an analyst token is shown while a site does not answer. */
@@ -67,6 +74,53 @@ final class AbsentSiteDisclosureTest {
       setCounts(Map.of("a", createExactCounts(count, 1), "b", unknown), List.of("b"), List.of());
       JsonNode reply = parseLines(sendCount("'scope': {'sites': ['a', 'b']}")).getFirst();
       assertEquals(61, reply.at("/itemsets/0/upperBound").asLong());
+    }
+  }
+
+  private static SiteCounts createBounds(long lower, long upper, long basketCount) {
+    return new SiteCounts(new long[] {lower}, new long[] {upper}, basketCount);
+  }
+
+  /** With one basket at site a, the absent site b is in its pool. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "50, 0", "50, 2", "50, 30"})
+  void replyDoesNotShowWhichSmallCountsAnAbsentSiteProves(long basketCount, long presentCount)
+      throws Exception {
+    api.countsByDay = Map.of("a", Map.of(0, basketCount), "b", Map.of(0, 60L), "c", Map.of(0, 90L));
+    Set<JsonNode> replies = new HashSet<>();
+    for (SiteCounts absent :
+        List.of(createBounds(0, 0, 60), createBounds(0, 1, 60), createBounds(3, 3, 60))) {
+      setCounts(
+          Map.of("a", createExactCounts(presentCount, basketCount), "b", absent),
+          List.of("b"),
+          List.of());
+      JsonNode reply = parseLines(sendCount("'scope': {'sites': ['a', 'b']}")).getFirst();
+      assertTrue(reply.at("/itemsets/0/upperBound").asLong() >= presentCount + absent.upper()[0]);
+      replies.add(reply);
+    }
+    assertEquals(1, replies.size(), replies::toString);
+  }
+
+  @Test
+  void poolIsWithheldWhateverItsAbsentSiteProves() throws Exception {
+    api.countsByDay = Map.of("a", Map.of(0, 1L), "b", Map.of(0, 60L), "c", Map.of(0, 90L));
+    setCounts(
+        Map.of("a", createExactCounts(1, 1), "b", createExactCounts(5, 60)),
+        List.of("b"),
+        List.of());
+    JsonNode reply = parseLines(sendCount("'scope': {'sites': ['a', 'b']}")).getFirst();
+    assertEquals(61, reply.at("/itemsets/0/upperBound").asLong());
+  }
+
+  @Test
+  void smallSumOfPooledSitesDoesNotShiftTheBoundsOfAnAbsentOne() {
+    var mask =
+        new PooledCountMask(
+            new Disclosure(5), new TreeMap<>(Map.of("a", 50L, "b", 60L)), Set.of("a", "b"), true);
+    for (long count = 0; count < 5; count++) {
+      assertEquals(
+          new CountInterval(0, 64),
+          mask.maskCounts(List.of(CountInterval.ofCount(count), new CountInterval(0, 60))).total());
     }
   }
 

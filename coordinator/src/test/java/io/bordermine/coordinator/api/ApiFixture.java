@@ -91,6 +91,9 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   volatile List<EngineStatus.TierStatus> tiers = List.of();
   volatile List<EngineStatus.FrequentSetStatus> frequentSets = List.of();
 
+  /** What the tiers predict for the first threshold of a topK search. */
+  volatile Optional<Double> estimatedSupport = Optional.empty();
+
   volatile boolean publishedPositionKnown = true;
 
   /** For each site, the baskets of each epoch day. */
@@ -317,6 +320,12 @@ final class ApiFixture implements QueryEngine, AutoCloseable {
   @Override
   public MemoryAccount getMemoryAccount() {
     return account;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Double>> estimateSupport(
+      Scope scope, Restriction restriction, RowTarget rows) {
+    return CompletableFuture.completedFuture(estimatedSupport);
   }
 
   @Override

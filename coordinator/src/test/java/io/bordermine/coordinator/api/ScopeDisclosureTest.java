@@ -5,6 +5,7 @@ import static io.bordermine.coordinator.api.ApiFixture.parseLines;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.EngineStatus;
@@ -13,6 +14,7 @@ import io.bordermine.coordinator.SiteWindow;
 import io.bordermine.coordinator.api.disclosure.AuditLog;
 import io.bordermine.coordinator.api.documents.Documents;
 import io.bordermine.coordinator.api.endpoints.SavedResults;
+import io.bordermine.coordinator.results.SettingRange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
@@ -31,8 +33,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -41,6 +45,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -242,14 +247,7 @@ class ScopeDisclosureTest {
       JsonNode answer =
           parseLines(sendRequest("/v1/queries", "{'toDate': '" + date + "'}")).getLast();
       sendSave(date, answer.get("resultId").asString());
-      var document = api.documents.findDocument(SavedResults.DOCUMENT_PREFIX + date).orElseThrow();
-      var stored = SavedResults.decodeDocument(document);
-      api.documents
-          .copyDocument(
-              document,
-              document.name(),
-              Documents.encodeContent(stored.withMaxDisclosedCount(null)))
-          .join();
+      editSavedResult(date, stored -> stored.withPermittedSettings(null));
     }
     api.countsByDay = Map.of("site-000", Map.of(0, 20L, 1, 1L, 2, 20L));
     api.role = Token.Role.ANALYST;
@@ -258,6 +256,76 @@ class ScopeDisclosureTest {
     assertEquals(
         List.of("1970-01-01"),
         parseLines(api.sendGet("/v1/saved-results")).getFirst().findValuesAsString("name"));
+  }
+
+  private void editSavedResult(String name, UnaryOperator<SavedResults.StoredResult> edit)
+      throws Exception {
+    var document = api.documents.findDocument(SavedResults.DOCUMENT_PREFIX + name).orElseThrow();
+    var stored = edit.apply(SavedResults.decodeDocument(document));
+    api.documents.copyDocument(document, document.name(), Documents.encodeContent(stored)).join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void boundsThatAnEarlierReleaseSavedAreHidden(boolean isExact) throws Exception {
+    api.countsByDay = Map.of("site-000", Map.of(0, 261L));
+    var snapshot = new CountSnapshot(ApiFixture.createPlan(1), new long[] {261, 20});
+    var answer =
+        new Answer(
+            Cut.EMPTY,
+            0,
+            Membership.createInitial(List.of()),
+            5,
+            4,
+            List.of(),
+            List.of(),
+            new ItemsetListing(snapshot, 5, new int[0], isExact),
+            261,
+            !isExact,
+            new QueryEngine.Restriction(isExact ? List.of("x") : List.of(), Integer.MAX_VALUE));
+    api.onSubmit = listener -> listener.onAnswer(answer);
+    api.onCount =
+        request -> {
+          long[] upper = request.itemsets().stream().mapToLong(_ -> 261).toArray();
+          var bounds = new QueryEngine.SiteCounts(new long[upper.length], upper, 261);
+          List<String> sites = List.of("site-000");
+          return new QueryEngine.ItemsetCounts(
+              Cut.EMPTY, answer.membership(), Map.of("site-000", bounds), sites, sites);
+        };
+    api.role = Token.Role.ADMINISTRATOR;
+    JsonNode line =
+        parseLines(
+                api.sendRequest(
+                    "POST", "/v1/queries", "{'minCount': 5, 'stopWhenConverged': true}"))
+            .getLast();
+    assertEquals(200, sendSave("old", line.get("resultId").asString()).statusCode());
+    api.role = Token.Role.ANALYST;
+    assertEquals(200, api.sendGet("/v1/saved-results/old/itemsets").statusCode());
+
+    editSavedResult("old", stored -> stored.withPermittedSettings(null));
+    assertEquals(403, api.sendGet("/v1/saved-results/old/itemsets").statusCode());
+    api.role = Token.Role.ADMINISTRATOR;
+    assertEquals(200, api.sendGet("/v1/saved-results/old/itemsets").statusCode());
+  }
+
+  @Test
+  void savedScopeBesideASmallDayIsPermittedOnlyAtItsCheckedSetting() throws Exception {
+    api.countsByDay = Map.of("site-000", Map.of(0, 4L, 1, 1L, 2, 20L));
+    api.role = Token.Role.ADMINISTRATOR;
+    JsonNode answer = parseLines(sendRequest("/v1/queries", "{'toDate': '1970-01-02'}")).getLast();
+    sendSave("days", answer.get("resultId").asString());
+    api.role = Token.Role.ANALYST;
+    assertEquals(200, api.sendGet("/v1/saved-results/days/itemsets").statusCode());
+
+    // At the setting 4, the second day belongs to the period of the third.
+    editSavedResult(
+        "days",
+        stored -> {
+          assertEquals(5, stored.lowestDisclosedCount());
+          assertEquals(5, stored.maxDisclosedCount());
+          return stored.withPermittedSettings(SettingRange.ofValue(20));
+        });
+    assertEquals(403, api.sendGet("/v1/saved-results/days/itemsets").statusCode());
   }
 
   private HttpResponse<String> sendSave(String name, String resultId) throws Exception {
@@ -349,6 +417,33 @@ class ScopeDisclosureTest {
       searches.add(api.queries.stream().map(QueryEngine.Query::threshold).toList());
     }
     assertEquals(Collections.nCopies(3, List.of(new Threshold.MinCount(5))), searches);
+  }
+
+  /** Returns the first threshold of a topK search whose tiers predict {@code support}. */
+  private Threshold findFirstThreshold(double support) throws Exception {
+    api.estimatedSupport = Optional.of(support);
+    api.queries.clear();
+    api.sendRequest("POST", "/v1/queries", "{'topK': 1}");
+    return api.queries.getFirst().threshold();
+  }
+
+  @Test
+  void topKSearchDoesNotDependOnAnUncheckedTier() throws Exception {
+    assertEquals(findFirstThreshold(0.2), findFirstThreshold(0.3));
+  }
+
+  @Test
+  void topKResultOfAnAdministratorShowsNoCountOfAnUncheckedTier() throws Exception {
+    api.role = Token.Role.ADMINISTRATOR;
+    boolean readsTier = !findFirstThreshold(0.2).equals(findFirstThreshold(0.3));
+    JsonNode answer = parseLines(api.sendRequest("POST", "/v1/queries", "{'topK': 1}")).getLast();
+    assertEquals(200, sendSave("top", answer.get("resultId").asString()).statusCode());
+    api.role = Token.Role.ANALYST;
+    assertTrue(
+        readsTier && api.sendGet("/v1/saved-results/top").body().contains("minCount"),
+        "S1168 no longer shows: make this a plain test and remove its known issue");
+    abort(
+        "known bug S1168: analysts read the minCount that an administrator's search took from a tier");
   }
 
   @Test

@@ -2,7 +2,9 @@ package io.bordermine.coordinator.api;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.SiteWindow;
@@ -133,6 +135,72 @@ class ScopeIsolationTest {
           return scopes;
         });
     assertTrue(shownCount[0] > 2000, "answers with counts: " + shownCount[0]);
+  }
+
+  /** Returns what the chain's scopes of {@code layout} show, with all sites and in each outage. */
+  private static List<long[]> listShownTagCells(long[] sizes, Map<String, List<String>> layout) {
+    List<long[]> scopes = new ArrayList<>();
+    Map<String, SiteWindow> windows = createTagWindows(sizes, 1, layout);
+    for (long cells = 1; cells < 1 << DAY_COUNT; cells++) {
+      BitSet selected = BitSet.valueOf(new long[] {cells});
+      Map<String, List<String>> tags = new TreeMap<>();
+      layout.forEach(
+          (name, values) -> tags.put(name, selected.stream().mapToObj(values::get).toList()));
+      IntPredicate isSelected =
+          cell ->
+              tags.entrySet().stream()
+                  .allMatch(tag ->
+                      tag.getValue()
+                          .contains(
+                              requireNonNull(layout.get(tag.getKey())).get(cell % DAY_COUNT)));
+      for (int absent = 0; absent < ALL_SITES; absent++) {
+        findShownCells(sizes, windows, BasketPredicate.ALL.withTags(tags), absent, true, isSelected)
+            .ifPresent(scopes::add);
+      }
+    }
+    return scopes;
+  }
+
+  private static List<long[]> listShownCardsAndLanes(long[] sizes) {
+    List<String> cards = List.of("gold", "gold", "plain", "plain");
+    List<long[]> scopes = listShownTagCells(sizes, Map.of("card", cards));
+    scopes.addAll(
+        listShownTagCells(
+            sizes, Map.of("card", cards, "lane", List.of("self", "till", "self", "till"))));
+    return scopes;
+  }
+
+  @Test
+  void severalTagsDoNotDivideThePoolOfOne() {
+    long[] sizes = {1, 0, 9, 0, 0, 9, 0, 9, 9, 9, 9, 9};
+    assertNoIsolation(sizes, listShownCardsAndLanes(sizes));
+  }
+
+  @Test
+  void outageOfOneTagDoesNotDivideThePoolOfSeveral() {
+    // Only the first site has gold at a till. Its gold is shown, as it is no small cell.
+    long[] sizes = {1, 9, 9, 0, 9, 0, 9, 0, 9, 0, 9, 0};
+    List<long[]> scopes = listShownCardsAndLanes(sizes);
+    assertNotEquals(
+        computeRank(scopes, 0),
+        computeRank(scopes, 1),
+        "S1167 no longer shows: make this a plain test and remove its known issue");
+    abort("known bug S1167: a site's count of one tag, minus the chain's of two, is one basket");
+  }
+
+  @Test
+  void poolOfADateDoesNotDependOnOtherDates() {
+    BasketPredicate predicate = selectWeekdays(1).withTags(Map.of("a", List.of("0")));
+    for (long otherCount : new long[] {3, 100}) {
+      long[] sizes = {1, 3, 9, 3, 9, 9, 9, 9, 5, otherCount, 5, 3};
+      var isolation =
+          new ScopeIsolation(
+              new QueryEngine.Scope(Set.of(), new PlanScope(predicate, null)),
+              createTagWindows(sizes, 2, Map.of("a", List.of("0", "0", "1", "1"))),
+              MIN_COUNT);
+      isolation.checkScope();
+      assertEquals(Set.of("s0", "s2"), isolation.createPools().selectWithheldSites(Set.of("s0")));
+    }
   }
 
   /**
@@ -450,12 +518,13 @@ class ScopeIsolationTest {
                   new int[] {(int) size}));
         }
       }
+      long basketCount = countsByDay.values().stream().mapToLong(Long::longValue).sum();
       windows.put(
           "s" + site,
           new SiteWindow(
-              countsByDay.values().stream().mapToLong(Long::longValue).sum(),
+              basketCount,
               new SiteWindow.DateCounts(
-                  SitePosition.ORIGIN,
+                  new SitePosition(1, 0, basketCount, 0),
                   countsByDay,
                   new SiteWindow.TagCounts(Map.of(), Map.of(), cells, false)),
               true));

@@ -7,6 +7,7 @@ import io.bordermine.coordinator.api.documents.Documents;
 import io.bordermine.coordinator.api.http.QueryParameters;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
+import io.bordermine.coordinator.results.SettingRange;
 import io.bordermine.coordinator.state.SettingsService;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
@@ -191,14 +192,14 @@ public final class DisclosurePolicy {
   }
 
   /**
-   * Returns the highest {@code minDisclosedCount} at which an analyst token may see the counts of
-   * {@code scope} at {@code cut}, or 1 if the current one forbids them. It waits for the dates of a
-   * slow site, because the outcome is stored.
+   * Returns the values of {@code minDisclosedCount} at which an analyst may see the counts of
+   * {@code scope} at {@code cut}, or none if the current one forbids them. It waits for the dates
+   * of a slow site, because the outcome is stored.
    *
    * @param partialSites as in {@link io.bordermine.coordinator.Answer}
    * @param windowCut where the check reads the windows; null for the current ones
    */
-  long findMaxDisclosedCount(
+  SettingRange findPermittedSettings(
       Context context,
       QueryEngine.Scope scope,
       Cut cut,
@@ -209,12 +210,12 @@ public final class DisclosurePolicy {
     long deadlineNanos = System.nanoTime() + SLOW_SITE_TIMEOUT.toNanos();
     while (!permit.coversCut(cut)) {
       if (!permit.lacksSlowSite() || System.nanoTime() - deadlineNanos > 0) {
-        return 1;
+        return SettingRange.NONE;
       }
     }
     return permit.selectWithheldSites(cut, partialSites).isEmpty()
-        ? permit.findMaxDisclosedCount()
-        : 1;
+        ? permit.findPermittedSettings()
+        : SettingRange.NONE;
   }
 
   /** The setting 1 checks nothing, so its permit checks the lowest value that it can rise to. */

@@ -10,6 +10,7 @@ import io.bordermine.coordinator.api.admission.ClientConnection;
 import io.bordermine.coordinator.api.disclosure.DisclosurePolicy.CheckedPosition;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.coordinator.results.SettingRange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
@@ -202,12 +203,15 @@ public final class Permit {
     return scope.sites().isEmpty() && !scope.baskets().limitsBaskets() && grouping == null;
   }
 
-  /** Returns the highest {@code minDisclosedCount} at which the last check certainly passes. */
-  long findMaxDisclosedCount() {
-    return isWholeChain()
-        ? Long.MAX_VALUE
-        : Math.max(
-            disclosure.minDisclosedCount(), requireNonNull(checkedIsolation).findSmallestPart());
+  /** Returns the values of {@code minDisclosedCount} at which the last check certainly passes. */
+  SettingRange findPermittedSettings() {
+    if (isWholeChain()) {
+      return SettingRange.ALL;
+    }
+    long smallestPart = requireNonNull(checkedIsolation).findSmallestPart();
+    return smallestPart < disclosure.minDisclosedCount()
+        ? SettingRange.ofValue(disclosure.minDisclosedCount())
+        : SettingRange.upTo(smallestPart);
   }
 
   /** Returns the sites whose counts at {@code cut} must be withheld beside {@code partial} ones. */
@@ -291,7 +295,7 @@ public final class Permit {
   }
 
   /**
-   * Records up to which {@code minDisclosedCount} analysts may read {@code result}. If the scope is
+   * Records at which {@code minDisclosedCount} analysts may read {@code result}. If the scope is
    * unchecked, it keeps the cut at which they check it, with the sites outside the scope.
    */
   public void retainCut(ResultStore.Lease result, Answer answer) {
@@ -300,11 +304,12 @@ public final class Permit {
     }
     partialSites.addAll(answer.partialSites());
     if (answer.unmasked()) {
-      result.limitDisclosedCount(1);
+      result.limitSettings(SettingRange.NONE);
     } else if (!answer.isExact() || !partialSites.isEmpty()) {
       // Bounds are masked when they are computed.
-      result.limitDisclosedCount(
-          Math.min(strictestDisclosure.minDisclosedCount(), policy.getMinDisclosedCount()));
+      result.limitSettings(
+          SettingRange.upTo(
+              Math.min(strictestDisclosure.minDisclosedCount(), policy.getMinDisclosedCount())));
     }
     Set<String> partial = Set.copyOf(partialSites);
     partialSites.clear();
@@ -313,10 +318,10 @@ public final class Permit {
     }
     if (!disclosure.equals(Disclosure.UNRESTRICTED)) {
       // The windows of the check may be later than a lagging site's counts.
-      result.limitDisclosedCount(
+      result.limitSettings(
           answer.laggingSites().isEmpty() || isWholeChain()
-              ? findMaxDisclosedCount()
-              : disclosure.minDisclosedCount());
+              ? findPermittedSettings()
+              : SettingRange.ofValue(disclosure.minDisclosedCount()));
       return;
     }
     Map<String, SitePosition> positions = new TreeMap<>(answer.cut().positions());
@@ -340,12 +345,17 @@ public final class Permit {
                 partial));
   }
 
-  /** Gives each unchecked or withheld site the bounds that it has without a stored vector. */
+  /**
+   * Gives each unchecked or withheld site the bounds that it has without a stored vector. Whether a
+   * vector proves a count depends on the site's baskets, so an analyst's reply must not show it.
+   */
   public QueryEngine.ItemsetCounts hideUncheckedSites(QueryEngine.ItemsetCounts counts) {
     return hideSites(
         counts,
         counts.laggingSites().stream()
-            .filter(site -> requireNonNull(counts.countsBySite().get(site)).hasIntervals())
+            .filter(site ->
+                !disclosure.equals(Disclosure.UNRESTRICTED)
+                    || requireNonNull(counts.countsBySite().get(site)).hasIntervals())
             .toList(),
         null);
   }
@@ -417,6 +427,11 @@ public final class Permit {
     }
     withheld.retainAll(counts.countsBySite().keySet());
     Map<String, QueryEngine.SiteCounts> countsBySite = new TreeMap<>(counts.countsBySite());
+    counts
+        .laggingSites()
+        .forEach(site ->
+            countsBySite.computeIfPresent(
+                site, (_, siteCounts) -> WithheldCounts.maskCounts(siteCounts, disclosure)));
     countsBySite.replaceAll((site, siteCounts) ->
         unchecked.contains(site) || withheld.contains(site)
             ? WithheldCounts.hideCounts(

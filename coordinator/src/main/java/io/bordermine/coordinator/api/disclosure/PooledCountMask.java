@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -61,6 +62,10 @@ public final class PooledCountMask {
     for (int site = 0; site < counts.size(); site++) {
       sums.set(maskIndexes[site], sums.get(maskIndexes[site]).add(counts.get(site)));
     }
+    if (!pooled.isEmpty()) {
+      int poolIndex = maskIndexes[pooled.nextSetBit(0)];
+      sums.set(poolIndex, maskExactTerms(sums.get(poolIndex), counts));
+    }
     SiteCountMask.Counts masked = mask.maskCounts(sums);
     List<CountInterval> bySite = new ArrayList<>();
     for (int site = 0; site < counts.size(); site++) {
@@ -72,5 +77,20 @@ public final class PooledCountMask {
               : shown);
     }
     return new SiteCountMask.Counts(bySite, masked.total());
+  }
+
+  /** A lagging site's bounds can be public, so a small sum of the others must not shift them. */
+  private CountInterval maskExactTerms(CountInterval poolSum, List<CountInterval> counts) {
+    LongSummaryStatistics exact =
+        pooled.stream()
+            .mapToObj(counts::get)
+            .filter(count -> count.computeWidth() == 0)
+            .mapToLong(CountInterval::lowerBound)
+            .summaryStatistics();
+    return poolSum.computeWidth() == 0 || exact.getCount() == 0
+        ? poolSum
+        : new CountInterval(
+            poolSum.lowerBound() - exact.getSum() + disclosure.maskLowerBound(exact.getSum()),
+            poolSum.upperBound() - exact.getSum() + disclosure.maskUpperBound(exact.getSum()));
   }
 }

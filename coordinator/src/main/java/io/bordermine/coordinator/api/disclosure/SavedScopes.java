@@ -1,11 +1,14 @@
 package io.bordermine.coordinator.api.disclosure;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.api.documents.ScopeRequest;
 import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.coordinator.results.SettingRange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.Cut;
 import io.bordermine.core.ErrorCode;
@@ -24,8 +27,8 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Decides whether an analyst may read a retained or saved result. Each has the highest {@code
- * minDisclosedCount} that permits it, and every read compares that with the current setting.
+ * Decides whether an analyst may read a retained or saved result. Each has the values of {@code
+ * minDisclosedCount} that permit it, and every read compares those with the current setting.
  */
 public final class SavedScopes {
   private static final String FLAG_NAME = "administratorOnly";
@@ -33,49 +36,50 @@ public final class SavedScopes {
   private SavedScopes() {}
 
   /**
-   * Returns the highest {@code minDisclosedCount} at which analysts may read the retained result
+   * Returns the values of {@code minDisclosedCount} at which analysts may read the retained result
    * {@code source}. Its unchecked scopes must be permitted both now and at their cuts.
    */
-  public static long findMaxDisclosedCount(
+  public static SettingRange findPermittedSettings(
       DisclosurePolicy policy, Context context, ResultStore.Lease source) {
-    long maxCount = source.getMaxDisclosedCount();
+    SettingRange range = source.getPermittedSettings();
     List<ResultStore.UncheckedScope> uncheckedScopes = source.listUncheckedScopes();
-    if (maxCount == 1 || uncheckedScopes.isEmpty()) {
-      return maxCount;
+    if (range.equals(SettingRange.NONE) || uncheckedScopes.isEmpty()) {
+      return range;
     }
     for (JsonNode answer : listAnswers(JsonMapper.shared().readTree(source.getDescription()))) {
-      maxCount =
-          Math.min(
-              maxCount,
+      range =
+          range.intersect(
               findScope(answer)
                   .map(scope ->
-                      policy.findMaxDisclosedCount(context, scope, readCut(answer), Set.of(), null))
-                  .orElse(1L));
+                      policy.findPermittedSettings(context, scope, readCut(answer), Set.of(), null))
+                  .orElse(SettingRange.NONE));
     }
     for (ResultStore.UncheckedScope unchecked : uncheckedScopes) {
-      maxCount = maxCount == 1 ? 1 : Math.min(maxCount, checkAtCut(policy, context, unchecked));
+      if (!range.equals(SettingRange.NONE)) {
+        range = range.intersect(checkAtCut(policy, context, unchecked));
+      }
     }
-    return maxCount;
+    return range;
   }
 
   /** Does the same for counts of its subsets that have intervals, and so may lack any site. */
-  public static long findMaxCountOfSubsets(
+  public static SettingRange findSettingsOfSubsets(
       DisclosurePolicy policy, Context context, Result.SiteSubsets subsets) {
     long maskedCount = policy.getStrictestDisclosure(context).minDisclosedCount();
     if (!policy.getDisclosure(context).equals(Disclosure.UNRESTRICTED)) {
-      return maskedCount;
+      return SettingRange.ofValue(maskedCount);
     }
     Cut cut = subsets.getCut().cut();
-    return Math.min(
-        maskedCount,
-        policy.findMaxDisclosedCount(
-            context, subsets.scope(), cut, cut.positions().keySet(), null));
+    return SettingRange.upTo(maskedCount)
+        .intersect(
+            policy.findPermittedSettings(
+                context, subsets.scope(), cut, cut.positions().keySet(), null));
   }
 
-  private static long checkAtCut(
+  private static SettingRange checkAtCut(
       DisclosurePolicy policy, Context context, ResultStore.UncheckedScope unchecked) {
     QueryEngine.AnsweredCut cut = unchecked.baskets().getCut();
-    return policy.findMaxDisclosedCount(
+    return policy.findPermittedSettings(
         context, unchecked.baskets().scope(), cut.cut(), unchecked.partialSites(), cut);
   }
 
@@ -83,7 +87,7 @@ public final class SavedScopes {
   public static void checkSource(
       DisclosurePolicy policy, Context context, ResultStore.Lease source) {
     long minCount = policy.getDisclosure(context).minDisclosedCount();
-    if (minCount > 1 && minCount > findMaxDisclosedCount(policy, context, source)) {
+    if (minCount > 1 && !findPermittedSettings(policy, context, source).permitsValue(minCount)) {
       throw createDenial();
     }
   }
@@ -91,21 +95,21 @@ public final class SavedScopes {
   /**
    * Returns whether the token may not read a saved result.
    *
-   * @param maxDisclosedCount null if a local cluster or a release up to 0.5.0 has saved it
+   * @param settings null if a local cluster or a release up to 0.5.0 has saved it
    */
   public static boolean isHidden(
       DisclosurePolicy policy,
       Context context,
       JsonNode description,
-      @Nullable Long maxDisclosedCount) {
+      @Nullable SettingRange settings) {
     long minCount = policy.getDisclosure(context).minDisclosedCount();
     if (minCount == 1) {
       return false;
     }
-    if (maxDisclosedCount != null) {
-      return minCount > maxDisclosedCount;
+    if (settings != null) {
+      return !settings.permitsValue(minCount);
     }
-    if (isFlagged(description)) {
+    if (isFlagged(description) || isApproximate(description)) {
       return true;
     }
     String key = description.path("resultId").asString() + "/" + minCount;
@@ -128,14 +132,12 @@ public final class SavedScopes {
     }
     Permit permit = policy.createAnalystPermit(context, scope.get());
     permit.checksSize = false;
-    List<String> partialSites =
-        answer.has("converged")
-            ? Stream.of("laggingSites", "unreachableSites")
-                .flatMap(field -> answer.path(field).valueStream())
-                .map(JsonNode::asString)
-                .toList()
-            : List.of();
-    return permit.tryRenew() && permit.selectWithheldSites(readCut(answer), partialSites).isEmpty();
+    return permit.tryRenew();
+  }
+
+  /** Without its permitted settings, the mask of its bounds and the sites in them are unknown. */
+  private static boolean isApproximate(JsonNode description) {
+    return !description.path("status").asString().equals("exact");
   }
 
   private static List<JsonNode> listAnswers(JsonNode description) {
@@ -176,12 +178,13 @@ public final class SavedScopes {
       DisclosurePolicy policy,
       Context context,
       ObjectNode description,
-      @Nullable Long maxDisclosedCount) {
-    if (maxDisclosedCount == null) {
+      @Nullable SettingRange settings) {
+    if (settings == null && !isApproximate(description)) {
       return;
     }
     description.remove(FLAG_NAME);
-    if (policy.getStrictestDisclosure(context).minDisclosedCount() > maxDisclosedCount) {
+    long minCount = policy.getStrictestDisclosure(context).minDisclosedCount();
+    if (!requireNonNullElse(settings, SettingRange.NONE).permitsValue(minCount)) {
       description.put(FLAG_NAME, true);
     }
   }
@@ -190,13 +193,17 @@ public final class SavedScopes {
     return description.has(FLAG_NAME);
   }
 
-  /** Fails with {@code PERMISSION_DENIED} if a saved result {@link #isHidden is hidden}. */
+  /**
+   * Fails with {@code PERMISSION_DENIED} if an analyst's saved result {@link #isHidden is hidden},
+   * or has bounds of subsets that no check has covered.
+   */
   public static void checkVisible(
       DisclosurePolicy policy,
       Context context,
-      JsonNode description,
-      @Nullable Long maxDisclosedCount) {
-    if (isHidden(policy, context, description, maxDisclosedCount)) {
+      ResultStore.Lease saved,
+      @Nullable SettingRange settings) {
+    if (isHidden(policy, context, JsonMapper.shared().readTree(saved.getDescription()), settings)
+        || (settings == null && saved.getResult().hasSubsetIntervals())) {
       throw createDenial();
     }
   }

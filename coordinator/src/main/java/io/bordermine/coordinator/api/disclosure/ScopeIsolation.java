@@ -15,7 +15,6 @@ import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -399,12 +398,7 @@ public final class ScopeIsolation {
     if (tagIsolation != null) {
       pools.addAll(
           tagIsolation.listPools(
-              units.stream()
-                  .filter(this::includesUnit)
-                  .sorted(
-                      Comparator.comparingLong(
-                          unit -> requireNonNull(windows.get(unit.sites.getFirst())).basketCount()))
-                  .toList(),
+              units.stream().filter(this::includesUnit).toList(),
               collectTags(this::includesSite),
               grouping != null && grouping.unit() == Grouping.Unit.TAG,
               coversUnknownSite));

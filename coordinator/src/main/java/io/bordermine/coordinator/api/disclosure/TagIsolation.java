@@ -185,9 +185,10 @@ record TagIsolation(
   }
 
   /**
-   * Returns the sites of each {@link TagPool} whose cells the request tells apart.
+   * Returns the sites of each {@link TagPool} whose cells the request tells apart. A pool of
+   * several tags would divide that of fewer tags, so it has all sites.
    *
-   * @param units those in scope, the smallest first
+   * @param units those in scope
    * @param tagsBySite lacks the sites whose tags are unknown
    * @param coversUnknownSite whether the pools must hide any cell that another site may have
    */
@@ -227,6 +228,10 @@ record TagIsolation(
       TagPool pool =
           TagPool.selectPool(
               requireNonNull(edgesByDay.get(day.day)), sharingSites, requiredCells, minCount);
+      if (tagNames.size() > 1 && (requiresAllCells || !pool.sites().isEmpty())) {
+        return List.of(
+            units.stream().flatMap(unit -> unit.sites.stream()).collect(Collectors.toSet()));
+      }
       if (groupsByTag
           || requiresAllCells
           || pool.cells().stream().map(this::includesCell).distinct().count() > 1) {

@@ -28,7 +28,7 @@ record TagPool(Set<String> sites, Set<List<String>> cells) {
    * Selects the pool of a date. It does not depend on the request, and the edges of a further site
    * add no site but that one to the pool that requires every cell.
    *
-   * @param edges those of the smallest site first
+   * @param edges those of the date. Other dates must not influence which site hides a cell.
    * @param requiredSites must be in the pool, whatever their edges
    * @param requiredCells likewise
    */
@@ -47,10 +47,13 @@ record TagPool(Set<String> sites, Set<List<String>> cells) {
     edges.forEach(edge -> indexes.putIfAbsent(edge.cell, indexes.size()));
     List<Edge> largeEdges = new ArrayList<>(edges);
     largeEdges.removeIf(edge -> edge.count < minCount);
-    // The sites that are in the pool anyway go first, each with its least common cell.
+    Map<String, Long> siteSizes = new HashMap<>();
+    edges.forEach(edge -> siteSizes.merge(edge.site, edge.count, Long::sum));
+    // The sites that are in the pool anyway go first, then the smallest, each with its rarest cell.
     largeEdges.sort(
         Comparator.<Edge, Boolean>comparing(edge -> !terminals.contains(edge.site))
-            .thenComparing(edge -> indexes.get(edge.site))
+            .thenComparingLong(edge -> requireNonNull(siteSizes.get(edge.site)))
+            .thenComparing(Edge::site)
             .thenComparingLong(Edge::count)
             .thenComparing(edge -> String.join("\n", edge.cell)));
     int[] parents = IntStream.range(0, indexes.size()).toArray();

@@ -3,6 +3,7 @@ package io.bordermine.coordinator.api.disclosure;
 import io.bordermine.coordinator.Answer;
 import io.bordermine.coordinator.QueryEngine;
 import io.bordermine.coordinator.engine.counts.CutChanges;
+import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.core.CountInterval;
 import io.bordermine.core.Cut;
 import io.bordermine.core.SitePosition;
@@ -36,6 +37,17 @@ final class WithheldCounts {
     Arrays.fill(upper, size.upperBound());
     return new QueryEngine.SiteCounts(
         new long[upper.length], upper, keepsSize ? counts.basketCount() : 0, size);
+  }
+
+  /** Gives all small counts of a lagging site one interval, whether its vector has them or not. */
+  static QueryEngine.SiteCounts maskCounts(QueryEngine.SiteCounts counts, Disclosure disclosure) {
+    return counts.basketCountBounds().upperBound() == 0
+        ? counts
+        : new QueryEngine.SiteCounts(
+            Arrays.stream(counts.lower()).map(disclosure::maskLowerBound).toArray(),
+            Arrays.stream(counts.upper()).map(disclosure::maskUpperBound).toArray(),
+            counts.basketCount(),
+            counts.basketCountBounds());
   }
 
   static Cut removeSites(Cut cut, Collection<String> sites) {

@@ -86,8 +86,10 @@ record CutCounter(
     long[] lower = new long[itemsetCount];
     long[] upper = new long[itemsetCount];
     for (QueryEngine.SiteCounts site : sites) {
+      // Beside intervals, an exact term would show which small counts the site's vector proves.
+      long minExactCount = site.hasIntervals() ? disclosure.minDisclosedCount() : 0;
       for (int index = 0; index < itemsetCount; index++) {
-        if (site.lower()[index] == site.upper()[index]) {
+        if (site.lower()[index] == site.upper()[index] && site.lower()[index] >= minExactCount) {
           exactSums[index] += site.lower()[index];
         } else {
           lower[index] += disclosure.maskLowerBound(site.lower()[index]);

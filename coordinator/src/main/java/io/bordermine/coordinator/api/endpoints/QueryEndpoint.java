@@ -271,7 +271,6 @@ public final class QueryEndpoint {
 
     /** Each threshold that is too high costs a round trip to every site, or another build. */
     private double estimateTopSupport(int topK) {
-
       int maxRows = Math.clamp(TOP_K_SPARE_RATIO * topK, MIN_TOP_K_ROWS, Integer.MAX_VALUE);
       Optional<Double> support =
           estimateSupport(QueryEngine.Restriction.of(restriction), topK, maxRows);
@@ -285,6 +284,10 @@ public final class QueryEndpoint {
 
     private Optional<Double> estimateSupport(
         QueryEngine.Restriction searched, int minRows, int maxRows) {
+      // The answer's minCount would show the counts of a tier, which no permit has checked.
+      if (!disclosure.equals(Disclosure.UNRESTRICTED)) {
+        return Optional.empty();
+      }
       return connection.awaitEngine(
           services
               .engine()

@@ -15,8 +15,8 @@ import io.bordermine.coordinator.api.http.RequestParameters;
 import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultArchive;
-import io.bordermine.coordinator.results.ResultRows;
 import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.coordinator.results.SettingRange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.ItemsetTable;
@@ -273,16 +273,17 @@ public final class SavedResultEndpoints {
               view,
               viewMatches,
               null,
+              null,
               null);
       checkLimits(documentName, Documents.encodeContent(unchecked).length);
       byte[] measures =
           new ViewMeasures(services, context, saved, session)
               .encodeAdditions(storedId, lease, retained, view, catalog);
       ItemsetTable subsets = countSubsets(context, session, result, view, catalog);
-      Long maxDisclosedCount = findMaxDisclosedCount(context, resultId, result, retained, subsets);
+      SettingRange settings = findPermittedSettings(context, resultId, result, retained, subsets);
       // Releases up to 0.5.0 read only this flag.
-      SavedScopes.updateFlag(services.disclosure(), context, description, maxDisclosedCount);
-      SavedResults.StoredResult stored = unchecked.withMaxDisclosedCount(maxDisclosedCount);
+      SavedScopes.updateFlag(services.disclosure(), context, description, settings);
+      SavedResults.StoredResult stored = unchecked.withPermittedSettings(settings);
       if (subsets == null) {
         Optional<DocumentStore.Document> source = saved.findDocument(resultId);
         if (source.isPresent() && measures.length == 0) {
@@ -340,11 +341,11 @@ public final class SavedResultEndpoints {
   }
 
   /**
-   * A saved result keeps its value, unless that hides it and its source can be checked again.
+   * A saved result keeps its range, unless that hides it and its source can be checked again.
    *
    * @param subsets null if the sites have counted none
    */
-  private @Nullable Long findMaxDisclosedCount(
+  private @Nullable SettingRange findPermittedSettings(
       Context context,
       String resultId,
       Result result,
@@ -353,23 +354,23 @@ public final class SavedResultEndpoints {
     DisclosurePolicy policy = services.disclosure();
     if (Documents.isSavedResultId(resultId)) {
       SavedResults.StoredResult stored = saved.readStoredResult(resultId);
-      SavedScopes.updateFlag(policy, context, stored.description(), stored.maxDisclosedCount());
+      SavedScopes.updateFlag(policy, context, stored.description(), stored.findPermittedSettings());
       if (retained == null || !SavedScopes.isFlagged(stored.description())) {
-        return stored.maxDisclosedCount();
+        return stored.findPermittedSettings();
       }
-      if (result.subsetSource() instanceof Result.StoredSubsets(ResultRows rows)
-          && rows.readTable().hasIntervals()) {
-        return stored.maxDisclosedCount();
+      if (result.hasSubsetIntervals()) {
+        return stored.findPermittedSettings();
       }
     }
     if (Requests.findToken(context).isEmpty()) {
       return null;
     }
-    long maxCount = SavedScopes.findMaxDisclosedCount(policy, context, requireNonNull(retained));
+    SettingRange range =
+        SavedScopes.findPermittedSettings(policy, context, requireNonNull(retained));
     return result.subsetSource() instanceof Result.SiteSubsets sites
             && requireNonNull(subsets).hasIntervals()
-        ? Math.min(maxCount, SavedScopes.findMaxCountOfSubsets(policy, context, sites))
-        : maxCount;
+        ? range.intersect(SavedScopes.findSettingsOfSubsets(policy, context, sites))
+        : range;
   }
 
   /** Fails if {@code view} is one of rules that are refused, because it could never be read. */
@@ -464,10 +465,11 @@ public final class SavedResultEndpoints {
                     answer.path("minCount").asLong(), answer.path("basketCount").asLong()));
     if (!permitted
         || SavedScopes.isHidden(
-            services.disclosure(), context, description, stored.maxDisclosedCount())) {
+            services.disclosure(), context, description, stored.findPermittedSettings())) {
       return Optional.empty();
     }
-    SavedScopes.updateFlag(services.disclosure(), context, description, stored.maxDisclosedCount());
+    SavedScopes.updateFlag(
+        services.disclosure(), context, description, stored.findPermittedSettings());
     return Optional.of(description);
   }
 }

@@ -12,6 +12,7 @@ import io.bordermine.coordinator.results.Disclosure;
 import io.bordermine.coordinator.results.Result;
 import io.bordermine.coordinator.results.ResultArchive;
 import io.bordermine.coordinator.results.ResultStore;
+import io.bordermine.coordinator.results.SettingRange;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import io.bordermine.core.analysis.ItemCatalog;
@@ -54,6 +55,7 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
    * @param measureBytes the size of the {@link SavedMeasures} that precede the rows, if any
    * @param maxDisclosedCount analysts may not read it at a higher setting; null if it was saved
    *     without a token, or by a release up to 0.5.0, which ignores the field
+   * @param lowestDisclosedCount nor at a lower setting; null if there is no such limit
    */
   public record StoredResult(
       int version,
@@ -63,7 +65,8 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
       @Nullable JsonNode view,
       SavedView.@Nullable StoredMatches viewMatches,
       @Nullable Integer measureBytes,
-      @Nullable Long maxDisclosedCount) {
+      @Nullable Long maxDisclosedCount,
+      @Nullable Long lowestDisclosedCount) {
     int getMeasureBytes() {
       return measureBytes == null ? 0 : measureBytes;
     }
@@ -77,10 +80,18 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
           view,
           viewMatches,
           byteCount,
-          maxDisclosedCount);
+          maxDisclosedCount,
+          lowestDisclosedCount);
     }
 
-    public StoredResult withMaxDisclosedCount(@Nullable Long maxCount) {
+    @Nullable SettingRange findPermittedSettings() {
+      return maxDisclosedCount == null
+          ? null
+          : new SettingRange(
+              lowestDisclosedCount == null ? 1 : lowestDisclosedCount, maxDisclosedCount);
+    }
+
+    public StoredResult withPermittedSettings(@Nullable SettingRange range) {
       return new StoredResult(
           version,
           sourceResultId,
@@ -89,7 +100,8 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
           view,
           viewMatches,
           measureBytes,
-          maxCount);
+          range == null ? null : range.highest(),
+          range == null ? null : range.lowest());
     }
 
     public StoredResult {
@@ -150,10 +162,7 @@ public record SavedResults(DocumentStore store, ResultStore results, ResourceLim
       SavedScopes.checkSource(policy, context, lease);
     } else if (!policy.getDisclosure(context).equals(Disclosure.UNRESTRICTED)) {
       SavedScopes.checkVisible(
-          policy,
-          context,
-          JsonMapper.shared().readTree(lease.getDescription()),
-          readStoredResult(resultId).maxDisclosedCount());
+          policy, context, lease, readStoredResult(resultId).findPermittedSettings());
     }
   }
 

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     ends by itself, and a step would only delay them further.
  * @param basketCountBounds have a width only in a date range, because only a site knows the dates
  *     of the changes that it has not counted
+ * @param boundedSites those whose own item counts limit {@code widening}
  */
 record AnswerBasis(
     TierSnapshot snapshot,
@@ -40,7 +41,8 @@ record AnswerBasis(
     CutChanges absentChanges,
     long basketCount,
     CountInterval basketCountBounds,
-    Threshold threshold) {
+    Threshold threshold,
+    Set<String> boundedSites) {
   /** Selects the lowest permitted cut. */
   static AnswerBasis select(
       TierSnapshot snapshot,
@@ -52,6 +54,7 @@ record AnswerBasis(
     AnswerCut selected = AnswerCut.select(layout.cut(), sites, minimumCut);
     CutChanges widening = CutChanges.NONE;
     CutChanges absentChanges = CutChanges.NONE;
+    Set<String> boundedSites = new HashSet<>();
     for (Site site : selected.isCounted() ? List.<Site>of() : sites) {
       SitePosition counted = layout.cut().getPosition(site.getName());
       SitePosition position = selected.cut().getPosition(site.getName());
@@ -60,6 +63,9 @@ record AnswerBasis(
             itemBounds.limitChanges(
                 CutChanges.between(counted, position), site, position, layout.space().scope());
         widening = widening.add(changes);
+        if (itemBounds.hasBounds(site, layout.space().scope())) {
+          boundedSites.add(site.getName());
+        }
         if (counted.sequence() == 0 || site.isUnreachable()) {
           absentChanges = absentChanges.add(changes);
         }
@@ -79,7 +85,8 @@ record AnswerBasis(
         absentChanges,
         basketCount,
         bounds,
-        threshold);
+        threshold,
+        boundedSites);
   }
 
   /** Keeps what the stream's {@code previous} answer knew of the basket count at the same cut. */
@@ -99,7 +106,8 @@ record AnswerBasis(
         absentChanges,
         Math.clamp(basketCount, bounds.lowerBound(), bounds.upperBound()),
         bounds,
-        threshold);
+        threshold,
+        boundedSites);
   }
 
   long minCount() {
@@ -151,7 +159,7 @@ record AnswerBasis(
    */
   Set<String> listPartialSites(@Nullable SentApproximation previous) {
     TierLayout layout = snapshot.getLayout();
-    Set<String> sites = new HashSet<>();
+    Set<String> sites = new HashSet<>(boundedSites);
     if (!layout.settled().isEmpty()) {
       sites.addAll(layout.absentSites());
       cut.positions().keySet().stream()

@@ -117,6 +117,11 @@ public final class AbsentItemBounds {
                 contribution -> contribution != null && contribution.state().version().isEmpty());
   }
 
+  /** Returns whether {@link #limitChanges} may read the item counts of {@code site}. */
+  public boolean hasBounds(Site site, PlanScope scope) {
+    return appliesTo(scope) && boundsBySite.containsKey(site);
+  }
+
   /** Lowers the insertions of {@code site} to what an itemset in {@code scope} can gain. */
   public CutChanges limitChanges(
       CutChanges changes, Site site, SitePosition position, PlanScope scope) {
