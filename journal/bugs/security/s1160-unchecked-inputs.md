@@ -33,6 +33,11 @@ None was measured at full size.
 - Writes on the same date can still change a tag's pool. Two answers at different cuts then differ by the few baskets. No outage is needed for that: a one-basket site is pooled with the next smallest, and once that one has grown,
   its own scope is permitted. Only a record of all earlier answers could prevent it.
 
+## Leads without a reproduction
+
+The tester read these in the code, and nobody has run them: `undividedPositions` is not keyed by the setting; `permittedResults` keeps a permission that was given while a site's dates were unknown;
+sampled estimates list itemsets from 19 baskets on, whatever the setting; whether a query is exact beside an absent site may leak as S1169 does.
+
 ## Open
 
 | Id | Leak | Options considered, none built | Expected to fail |

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -348,6 +349,14 @@ final class OutageDisclosureTest {
         .path("savedResults")
         .forEach(entry -> listed.add(entry.path("name").asString()));
     assertEquals(List.of("chain", "chain-copy", "site", "site-copy"), listed);
+    Map<String, ?> dayQuery = Map.of("minCount", 20, "scope", Map.of("toDate", DAY.toString()));
+    for (Executable request :
+        List.<Executable>of(
+            () -> analyst.runQuery(dayQuery, _ -> {}),
+            () -> analyst.getSavedResults().getEntry("day"))) {
+      assertEquals(
+          ErrorCode.PERMISSION_DENIED, assertThrows(BordermineException.class, request).getCode());
+    }
     idsByName.forEach((name, ids) -> {
       assertEquals(name.equals("day"), isHidden(administrator.getSavedResults().getEntry(name)));
       for (String id : ids) {
