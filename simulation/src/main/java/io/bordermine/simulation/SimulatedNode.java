@@ -24,6 +24,7 @@ public final class SimulatedNode {
   private Duration clockSkew = Duration.ZERO;
   private Duration uptimeSkew = Duration.ZERO;
   private Duration syncDuration = Duration.ZERO;
+  private Duration workerStall = Duration.ZERO;
   private Duration maxWorkerDelay = Duration.ofMillis(10);
   private int parallelism = 1;
 
@@ -70,7 +71,14 @@ public final class SimulatedNode {
     SimulatedProcess started = new SimulatedProcess(simulation, this);
     process = started;
     Executor workers =
-        task -> started.executeWithin(maxWorkerDelay, () -> started.runPoolTask(task));
+        task -> {
+          Runnable poolTask = () -> started.runPoolTask(task);
+          if (workerStall.isZero()) {
+            started.executeWithin(maxWorkerDelay, poolTask);
+          } else {
+            started.schedule(workerStall, poolTask);
+          }
+        };
     return new NodeRuntime(
         started,
         simulation.getNetwork().attachProcess(started),
@@ -137,6 +145,11 @@ public final class SimulatedNode {
   /** Sets the longest delay before a task on either worker pool runs. */
   public void setMaxWorkerDelay(Duration delay) {
     maxWorkerDelay = delay;
+  }
+
+  /** Delays each later task on either worker pool by exactly {@code stall}, unless that is zero. */
+  public void setWorkerStall(Duration stall) {
+    workerStall = stall;
   }
 
   /** Sets the number of workers that the next process reports. Their delays then overlap. */

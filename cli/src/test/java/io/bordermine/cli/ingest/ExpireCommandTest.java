@@ -98,15 +98,14 @@ final class ExpireCommandTest extends CommandFixture {
   }
 
   @Test
-  void failureReportsTheExpiredBatches() throws IOException {
+  void refusalOfOneBatchExpiresNone() throws IOException {
     var receipt = new Receipt("1", List.of("tea"));
     insertReceipts("unshared", DATE, receipt);
     insertReceipts("shared", DATE.plusDays(1), receipt);
     insertReceipts("later", DATE.plusDays(1), receipt);
     assertRefused("NOT_FOUND", "expire --site=a unshared misspelled");
-    assertFails("later", "expire --site=a unshared shared");
-    assertEquals("a: failed after 1 baskets in 1 batches expired\n", lastOutput);
-    assertOutput("1 baskets in 2 batches", "expire --site=a unshared shared later");
+    assertRefused("later", "expire --site=a unshared shared");
+    assertOutput("2 baskets in 3 batches", "expire --site=a unshared shared later");
     assertBaskets("");
   }
 

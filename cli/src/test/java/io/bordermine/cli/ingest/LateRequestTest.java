@@ -93,6 +93,23 @@ final class LateRequestTest extends CommandFixture {
   }
 
   @Test
+  void refusalAfterTheCheckReportsTheExpiredBatches() throws IOException {
+    var receipt = new Receipt("1", List.of("tea"));
+    insertReceipts("unshared", DATE, receipt);
+    insertReceipts("shared", DATE.plusDays(1), receipt);
+    proxy.setDelayedRequests(request -> {
+      if (changesBaskets(request)) {
+        insertReceipts("later", DATE.plusDays(1), receipt);
+      }
+      return false;
+    });
+    assertFails("later", "expire --site=a unshared shared");
+    assertEquals("a: failed after 1 baskets in 1 batches expired\n", lastOutput);
+    assertOutput("1 baskets in 2 batches", "expire --site=a unshared shared later");
+    assertBaskets("");
+  }
+
+  @Test
   void repeatOfAnExecutedExpiryReportsItsBaskets() {
     runCommand("ingest tea.csv");
     var requestCount = new AtomicInteger();

@@ -8,8 +8,10 @@ import io.bordermine.site.log.LogStore;
 import io.bordermine.site.log.files.DiskQueue;
 import io.bordermine.site.log.format.LogRecord;
 import io.bordermine.site.log.index.LogIndex;
+import io.bordermine.site.replication.CopyState.Source;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** The parts of a site copy that outlive its role. */
 record Copy(
@@ -62,6 +64,16 @@ record Copy(
   /** The log needs each of its writes, so even a lack of space marks the disk. */
   void reportFailedWrite(String error) {
     disk.getHealth().recordFailure(error);
+  }
+
+  /** Copies the disk's problem into the state, and returns whether it has or had one. */
+  boolean publishDiskProblem() {
+    Optional<String> problem = disk.getHealth().findProblem();
+    boolean isAffected = problem.isPresent() || state.hasProblem(Source.DISK);
+    if (isAffected) {
+      state.setProblem(Source.DISK, problem.orElse(""));
+    }
+    return isAffected;
   }
 
   /** Runs a write to the store in the disk queue. */

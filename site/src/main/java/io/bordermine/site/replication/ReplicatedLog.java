@@ -103,9 +103,7 @@ public final class ReplicatedLog implements CommittedLog {
   }
 
   private void publishDiskProblem() {
-    Optional<String> problem = copy.disk().getHealth().findProblem();
-    if (problem.isPresent() || copy.state().hasProblem(Source.DISK)) {
-      copy.state().setProblem(Source.DISK, problem.orElse(""));
+    if (copy.publishDiskProblem()) {
       epochs.checkCondition();
     }
   }

@@ -193,6 +193,8 @@ final class WriteQueue {
             error -> {
               appending = false;
               copy.reportFailedWrite(error);
+              // A client that gets the refusal must find its reason in the status.
+              var _ = copy.publishDiskProblem();
               failPendingWrites(ErrorCode.UNAVAILABLE);
             });
   }

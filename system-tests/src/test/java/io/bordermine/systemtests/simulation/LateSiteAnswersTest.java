@@ -195,9 +195,10 @@ class LateSiteAnswersTest extends SimulatedClusterTest {
     cluster.waitUntilHealthy();
     client.queryCounts("10%");
     runSeconds(10);
-    leader.setMaxWorkerDelay(Duration.ofMinutes(1));
+    leader.setWorkerStall(Duration.ofSeconds(15));
     client.insertBatch(0, "tea jam");
     runSeconds(1);
+    leader.setWorkerStall(Duration.ZERO);
     leader.setMaxWorkerDelay(Duration.ofMillis(10));
 
     AnswerStream query = sendQuery(AllowLag.SLOW, false);
