@@ -162,5 +162,6 @@ Why the system is as it is, with the attempts that failed. Entries describe the 
 - [The limits: a wide return, a large expiry, a frozen leader and a restart](measurements/limits.md)
 - [The limits on multiplied sites](measurements/multiplied-limits.md)
 - [The independent fault check of the changes at the limits](measurements/fault-check-limits.md)
+- [Independent checks of the engine at size, the fences, the upgrade and their fixes](measurements/fault-check-fixes.md)
 
 [measurements/data](measurements/data) holds the reports of the runs.

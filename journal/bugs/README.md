@@ -301,6 +301,10 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | S708, S709, O723 | [Browsers' trust, retired machines, and a truncated `revoked.pem`](security/s707-excess-authority.md) | Fixed | `DeploymentAccessTest` |
 | S1201 | [A running client keeps the revocation list of its start](security/s707-excess-authority.md) | Open | `ClusterInitTest.knownBugRunningClientSkipsACoordinatorThatIsRevokedLater` |
 | S1202 | [`erase` missed an expired batch that only a peer held](security/s1202-batch-that-only-a-peer-holds.md) | Fixed | `ErasureTest.receiptThatOnlyTheReplicaStillHoldsIsRemovedButNotKeptOut` |
+| S1160 to S1166, S1170 | [Analysts' replies depended on inputs that no check covered](security/s1160-unchecked-inputs.md) | Fixed | `AbsentSiteDisclosureTest`, `ScopeDisclosureTest`, `ScopeIsolationTest`, `AnswerBasisTest` |
+| S1167 | [An outage with one tag, minus counts with two, is a basket](security/s1160-unchecked-inputs.md) | Open | Expected to fail: `ScopeIsolationTest.outageOfOneTagDoesNotDivideThePoolOfSeveral` |
+| S1168 | [An administrator's `topK` threshold shows a count of another scope](security/s1160-unchecked-inputs.md) | Open | Expected to fail: `ScopeDisclosureTest.topKResultOfAnAdministratorShowsNoCountOfAnUncheckedTier` |
+| S1169 | [The width of a query's row shows an absent site's small count](security/s1160-unchecked-inputs.md) | Open | Expected to fail: `OutageDisclosureTest.widthOfARowShowsNoSmallCountOfAnAbsentSite` |
 | C1 | [Outdated or partial counts refused a query, or kept it from ending](queries/c1-outdated-counts.md) | Fixed | `OutdatedCountsTest` |
 | C2 | [Concurrent scoped queries ended the leader](queries/c2-concurrent-scoped-builds.md) | Fixed | `TierMemoryTest.concurrentScopedQueriesShareTheMemoryOfTheCoordinator` |
 | C2 | [A node ended without logging why](coordinators/c2-halt-without-cause.md) | Fixed | `CrashHandlerTest` |

@@ -31,3 +31,13 @@ The independent test of the rolling upgrade from 0.5.0 measured a longest pause 
 
 The question for separate machines: with full-size sites at their documented heaps, on real disks and links, do the memory accounts, the checks of disk health or the site tokens refuse, evict or fail over in an ordinary day?
 One machine holds only about four such sites. 64 sites on 14 machines answer it for the sites, and multiplied sites for the leader.
+
+**They did not.** d0e67d9e ran the day and then the four events once, with seed 61843, which nothing was tuned on. The layout was that of [limits.md](limits.md#64-sites), with 8 GiB of heap for each coordinator. Reports: [the day](data/mid-d0e67d9e-day.txt) and [the events](data/mid-d0e67d9e-limits.txt).
+
+| | Queries | p99; slowest | Refused | Timeouts | Recounted rows |
+|---|---|---|---|---|---|
+| The day | 6,093 | 1.83 s; 8.7 s | 0 | 0 | 9.7M, no violation |
+| The events | 5,336 | 5.4 s after the return, 20 s after the expiry, 2.2 s with a frozen leader, 6.9 s after the restart | 0 | 5, all below 0.005% after the expiry | 16.9M, no violation |
+
+No site logged a warning, no process ended by itself, and the leader changed only at the planned faults. Two count requests got `SITE_UNREACHABLE` for the sites that were cut off.
+The earlier runs on this layout had a p99 of 1.83 s and 4 timeouts. They were on other machines, so the comparison shows no more than that nothing changed much.
