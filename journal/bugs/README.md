@@ -447,7 +447,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O44 | [A node that moves to a removed spare's host gets the spare's id](membership/o44-move-to-former-host.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `ClusterInitTest.nodeThatMovesToTheHostOfARemovedSpareIsFoundUnderItsFormerId` |
 | O45 | [A directory that was renamed to `ID.old` stopped its node](membership/o45-renamed-directory.md) | Fixed | `ClusterInitTest.processDoesNotStartEmptyBesideTheDirectoryOfAnotherId` |
 | O46 | [A watch waited for a site without naming it](queries/o46-watch-hides-awaited-site.md) | Fixed | `OutdatedCountsTest.watchOfADateRangeNamesTheSiteWhoseBasketsItAwaits` |
-| O47 | [A refused `expire` did not report the batches that it had removed](loading/o47-partial-expiry.md) | Fixed | `ExpireCommandTest.failureReportsTheExpiredBatches` |
+| O47 | [A refused `expire` did not report the batches that it had removed](loading/o47-partial-expiry.md) | Fixed | `LateRequestTest.refusalAfterTheCheckReportsTheExpiredBatches` |
 | O48 | [A packed site stays down after both of its hosts are renamed](membership/o48-renamed-packed-hosts.md) | Fixed by [one authority](../decisions/replacing-a-machine.md) | `NodeMoveTest.bothMachinesAreRenamedAtOnce` |
 | O49 | [One client's large watches refused other large requests](queries/o49-large-watches.md) | Fixed | `RequestMemoryTest.largeWatchesOfOneClientDoNotRefuseAnother` |
 | O50 | [One unreadable payload stopped the compaction of all segments](sites/o50-unreadable-payload-stops-compaction.md) | Fixed | `LogStoreTest.unreadablePayloadsPreventOnlyTheRewriteOfTheirSegments` |

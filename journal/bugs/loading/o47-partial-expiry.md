@@ -12,4 +12,4 @@ a check in the client would refuse valid expiries.
 
 **Cost.** None. The command is still not atomic, and an expiry whose reply is lost is not counted.
 
-**Test.** `ExpireCommandTest.failureReportsTheExpiredBatches`.
+**Test.** `LateRequestTest.refusalAfterTheCheckReportsTheExpiredBatches`.
