@@ -27,7 +27,7 @@ If two lost marks are provably of different forks, both are compared ([L800](../
 | `confirm-state` works while a site is uncertain | Answers would still wait, and a later `confirm-cut` would no longer know that it is false |
 | Changing the settings waits for no site either | An absent site's later values would undo a confirmed change. `restore` needs that only if the running sites have lost the settings too. |
 
-A confirmation covers every mark below the latest lost one, because all members were heard before it. Without that, a spare that returned with an older mark stopped all queries again
+A confirmation covers the ancestors of the lost marks, and no other fork, whose sites `confirm-cut` may have skipped. Without the ancestors, a spare that returned with an older mark stopped all queries again
 ([C601](../bugs/coordinators/c601-repeats-and-late-evidence.md)).
 
 A lost `replace-node` cannot be repeated, so that part is named only while it matters: a pair that takes writes shows its own epoch, which the leader logs.

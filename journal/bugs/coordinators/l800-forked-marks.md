@@ -24,3 +24,14 @@ comparison of numbers. A mark of 0.5.0 has no ancestors, and passes for the succ
 
 **Tests.** `LossAcceptanceTest.higherMarkOfAnEarlierForkHidesNoLostChange` fails without the fix in all three orders of the reports. With `knowsEarlierLoss` it has the three losses, and failed with the first fix. `olderMarkOfTheSameHistoryNamesNoLoss` guards against the rejected option.
 The independent script passes.
+
+**Still open with two losses.** The second independent test of disks had north off during the first loss, saved a group, and had south off during the second. `confirm-state` confirmed north's higher mark. South then returned
+with the group's mark, nothing noticed it, and the group was exact without south. The second fix had missed another comparison of numbers: since [C601](c601-repeats-and-late-evidence.md), `containsChange` took each mark below `confirmed_number` as known.
+
+**Third fix.** A confirmation covers only the ancestors of the logged marks up to `confirmed_number`. Both places now use `ChangeMarks.isSuccessor`. South's mark is logged as a loss, and a further `confirm-state` ends the refusal. No format changes.
+
+**Cost.** After a confirmed loss, a node that returns from before the changes of more than eight leaderships stops queries until another `confirm-state`.
+
+**Limit, by reading.** A confirmed mark of 0.5.0 has no ancestors, and still covers each lower number.
+
+**Test.** `LossAcceptanceTest.confirmationOfAHigherMarkHidesNoLostChangeOfAnotherFork` got an answer without the fix. C601's test still passes.

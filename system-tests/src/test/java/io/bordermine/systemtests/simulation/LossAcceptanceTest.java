@@ -3,12 +3,14 @@ package io.bordermine.systemtests.simulation;
 import static io.bordermine.systemtests.KnownBugs.expectFailure;
 import static io.bordermine.systemtests.simulation.SimulatedCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.bordermine.coordinator.QueryEngine.AllowLag;
 import io.bordermine.coordinator.state.leadership.StatePart;
+import io.bordermine.simulation.SimulatedNode;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Copy;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Shape;
 import io.bordermine.systemtests.simulation.SimulatedCluster.Site;
@@ -204,6 +206,50 @@ class LossAcceptanceTest extends MembershipScenario {
     assertNoAnswer();
     confirmState(StatePart.SITE_GROUPS);
     assertTeaCount(2);
+  }
+
+  @Test
+  void confirmationOfAHigherMarkHidesNoLostChangeOfAnotherFork() {
+    List<Site> higherSites = List.of(getLastSite());
+    List<Site> lowerSites = cluster.sites.subList(0, 2);
+    saveDocument("site-groups/a", "first");
+    runSeconds(5);
+    listMachines(lowerSites).forEach(SimulatedNode::crash);
+    for (int index = 0; index < 12; index++) {
+      saveDocument("site-groups/a", index % 2 == 0 ? "other" : "first");
+    }
+    restoreCoordinatorWithout(higherSites);
+    saveDocument("site-groups/a", "second");
+    runSeconds(5);
+    restoreCoordinatorWithout(lowerSites);
+
+    listMachines(lowerSites).forEach(cluster::startIfStopped);
+    runSeconds(30);
+    assertNoAnswer();
+    assertRefused("--accept-loss-of site-groups ", this::confirmState);
+    saveDocument("site-groups/a", "second");
+    confirmState();
+    runSeconds(30);
+    assertTeaCount(2);
+    assertFalse(cluster.getLeader().listWarnings().toString().contains("old disks"));
+  }
+
+  private static List<SimulatedNode> listMachines(List<Site> sites) {
+    return sites.stream()
+        .flatMap(member -> member.nodes().stream())
+        .map(node -> node.machine)
+        .toList();
+  }
+
+  /** Wipes the coordinator, restores the first site group, and confirms the cut and the state. */
+  private void restoreCoordinatorWithout(List<Site> stoppedSites) {
+    cutPower(COORDINATOR);
+    listMachines(cluster.sites).forEach(cluster::startIfStopped);
+    listMachines(stoppedSites).forEach(SimulatedNode::crash);
+    wipeCoordinator();
+    saveDocument("site-groups/a", "first");
+    waitFor(getService().confirmCut(true, stoppedSites.stream().map(Site::id).collect(toSet())));
+    confirmState();
   }
 
   @Test

@@ -179,7 +179,8 @@ public final class ChangeWitnesses {
       List<ChangeMark> lostMarks =
           Stream.concat(streamComparedMarks(history), losses.stream()).toList();
       lostMarks.stream()
-          .filter(lost -> lostMarks.stream().noneMatch(other -> isSuccessor(other, lost)))
+          .filter(
+              lost -> lostMarks.stream().noneMatch(other -> ChangeMarks.isSuccessor(other, lost)))
           .flatMap(ChangeWitnesses::streamChecksums)
           .forEach(checksums::add);
     }
@@ -197,16 +198,6 @@ public final class ChangeWitnesses {
         .filter(logged ->
             logged.getNumber() <= last.getLostNumber()
                 && last.getLostChecksumsList().contains(logged.getChecksums()));
-  }
-
-  /** Numbers alone do not tell, because a fork that began at an empty disk reuses them. */
-  private static boolean isSuccessor(ChangeMark later, ChangeMark mark) {
-    return later.getNumber() > mark.getNumber()
-        && (!later.hasChecksums()
-            || Stream.concat(Stream.of(later), later.getAncestorsList().stream())
-                .anyMatch(ancestor ->
-                    ancestor.getLeadershipId() == mark.getLeadershipId()
-                        && ancestor.getNumber() >= mark.getNumber()));
   }
 
   /** Without such a statement, a replaced machine that returns passes for a site's last copy. */

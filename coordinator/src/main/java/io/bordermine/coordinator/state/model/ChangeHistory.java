@@ -1,6 +1,7 @@
 package io.bordermine.coordinator.state.model;
 
 import io.bordermine.coordinator.state.wire.StateChange;
+import io.bordermine.protocol.ChangeMarks;
 import io.bordermine.protocol.wire.ChangeMark;
 import io.bordermine.protocol.wire.SharedSettings;
 import java.util.Collections;
@@ -30,11 +31,18 @@ public record ChangeHistory(
     return settings.getVersion() > 0;
   }
 
-  /** A node that was off may return with a mark that preceded a loss which is already confirmed. */
   public boolean containsChange(ChangeMark mark) {
-    return mark.getNumber() < getLastChange().getConfirmedNumber()
-        || mark.getNumber()
-            <= marksByLeadership.getOrDefault(mark.getLeadershipId(), NO_CHANGE).getNumber();
+    return mark.getNumber()
+            <= marksByLeadership.getOrDefault(mark.getLeadershipId(), NO_CHANGE).getNumber()
+        || precedesConfirmedLoss(mark);
+  }
+
+  /** A node that was off may return with an ancestor of a lost mark that is already confirmed. */
+  private boolean precedesConfirmedLoss(ChangeMark mark) {
+    long confirmedNumber = getLastChange().getConfirmedNumber();
+    return marksByLeadership.values().stream()
+        .anyMatch(logged ->
+            logged.getNumber() <= confirmedNumber && ChangeMarks.isSuccessor(logged, mark));
   }
 
   ChangeHistory applyChange(StateChange change) {
