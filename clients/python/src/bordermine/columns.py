@@ -41,7 +41,8 @@ _NEGATIVE = re.compile(
 # Ends with the number's name or its unit, unlike Price Zone or Cost Center.
 _NUMBER_NAME = re.compile(
     r".*(price|amount|cost|total|revenue|value|sales|net|gross|paid|each|sold|quantity|qty|units"
-    r"|pieces|pcs|\bcount|\b(per|in|incl|excl?) .+)"
+    r"|pieces|pcs|\bcount|\b(per|in|incl|excl?) .+"
+    r"|\b(due|aud|brl|cad|chf|cny|czk|dkk|eur|gbp|huf|inr|jpy|mxn|nok|pln|sek|usd|zar))"
 )
 # No code starts with a sign, so the letters after one do not count.
 _OUTSIDE_UNIT = re.compile(r"^[\W_]*[-\u2212\u2013(].*|CR$|[\W\d_]")

@@ -246,7 +246,7 @@ public final class FollowedDirectory implements Closeable {
   }
 
   /**
-   * Returns the batches of the last line of a shorter version. A repeated transfer is another file
+   * Returns the batches of the last line of an earlier version. A repeated transfer is another file
    * with the same start.
    */
   private Map<String, String> findTruncatedBatchIds(FileVersion file) throws IOException {
@@ -259,7 +259,7 @@ public final class FollowedDirectory implements Closeable {
                     other -> requireNonNull(other.order()).findLatestOrder().arrivalTime()))
             .orElse(null);
     FileFingerprint start = earlier == null ? null : earlier.fingerprint();
-    return start != null && start.size() < file.size() && start.hasEqualStart(file.path())
+    return start != null && start.hasEqualStart(file.path())
         ? requireNonNull(earlier).getUnterminatedBatchIds()
         : Map.of();
   }
@@ -443,6 +443,11 @@ public final class FollowedDirectory implements Closeable {
   public Set<String> getLoadedSites(FileVersion file) {
     Progress progress = progressFiles.findProgress(file.computeId());
     return progress == null ? Set.of() : progress.loadedSites();
+  }
+
+  /** Returns whether this version has been moved back from the rejected directory. */
+  public boolean isRejected(FileVersion file) {
+    return requireProgress(file).refusal() != null;
   }
 
   public void writeLoadedSites(FileVersion file, Set<String> sites) throws IOException {

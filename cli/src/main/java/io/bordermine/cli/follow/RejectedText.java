@@ -52,6 +52,9 @@ public record RejectedText(Path path) {
   private static final Pattern WORD =
       Pattern.compile("([a-z]++|(?<!\\p{L})[\\p{L}&&[^a-z]]{2,}+(?![a-z]))|0*(\\d+)");
 
+  /** The start of a word in a non-Latin script that is not UTF-8. */
+  private static final Pattern UNDECODED_WORD = Pattern.compile("(?<![A-Za-z\\uFFFD])\\uFFFD{2}");
+
   private static final Pattern JSON_ESCAPE = Pattern.compile("\\\\u(\\p{XDigit}{4})");
 
   /** Passes each line to a consumer, or throws {@link InputException} if they are unknown. */
@@ -94,6 +97,9 @@ public record RejectedText(Path path) {
     }
     var reader = new BufferedReader(new InputStreamReader(input.getStream(), UTF_8));
     for (String line = readLine(reader); line != null; line = readLine(reader)) {
+      if (UNDECODED_WORD.matcher(line).find()) {
+        throw new InputException("the words are in an unknown encoding");
+      }
       consumer.accept(line);
     }
   }

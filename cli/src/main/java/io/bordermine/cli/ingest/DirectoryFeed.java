@@ -265,6 +265,7 @@ final class DirectoryFeed implements Closeable {
             directory.getReceiptHistory(), entry.name(), position, loads, options.replace);
     loads.keySet().removeAll(blockedSites);
     boolean isFirstAttempt = order.isFirstAttempt();
+    boolean isMovedBack = directory.isRejected(entry);
     var sentBatches =
         new SentBatches(
             directory.getReceiptHistory(),
@@ -287,8 +288,8 @@ final class DirectoryFeed implements Closeable {
               // A site that has passed its probe may only be slow.
               SiteRequests sender = outages.hasFailed(site) ? requests : probes;
               if (loads.get(site) instanceof ReceiptLoad load) {
-                load.resolveUnterminatedBatch(batchIds.get(site));
-                sentBatches.markAppliedReceipts(load, sender);
+                sentBatches.markAppliedReceipts(load, isMovedBack, sender);
+                load.resolveUnterminatedBatch(batchIds.get(site), sender);
               }
               requireNonNull(loads.get(site)).checkWrites(sender);
             });

@@ -1,6 +1,7 @@
 package io.bordermine.cli.ingest;
 
 import io.bordermine.cli.sites.SiteRequests;
+import io.bordermine.client.BatchEntry;
 import io.bordermine.client.BordermineClient;
 import io.bordermine.client.Load;
 import io.bordermine.client.Load.Operation;
@@ -119,7 +120,7 @@ final class ReceiptLoad extends SiteLoad {
    * Names the batch of the last line. {@code earlierId} is that of an earlier attempt or version,
    * and ends with the hash of its receipt. That line was truncated if the file lacks the receipt.
    */
-  void resolveUnterminatedBatch(@Nullable String earlierId) {
+  void resolveUnterminatedBatch(@Nullable String earlierId, SiteRequests requests) {
     boolean hasEarlierReceipt = false;
     for (Partition partition : partitions) {
       if (earlierId != null && !hasEarlierReceipt) {
@@ -135,10 +136,20 @@ final class ReceiptLoad extends SiteLoad {
                 .getLong(1);
         String suffix = "." + HexFormat.of().toHexDigits(hash);
         unterminatedBatchId =
-            earlierId != null && earlierId.endsWith(suffix) ? earlierId : createBatchId() + suffix;
+            earlierId != null
+                    && earlierId.endsWith(suffix)
+                    && (applied.get(unterminatedBasket) || isReusable(earlierId, requests))
+                ? earlierId
+                : createBatchId() + suffix;
       }
     }
     truncatedBatchId = hasEarlierReceipt ? null : earlierId;
+  }
+
+  /** A repeat of a batch whose receipt has been expired or replaced would write nothing. */
+  private boolean isReusable(String batchId, SiteRequests requests) {
+    BatchEntry batch = SentBatches.findBatch(site, batchId, requests);
+    return batch == null || (!batch.isExpired() && batch.basketCount() > 0);
   }
 
   @Nullable String getUnterminatedBatchId() {

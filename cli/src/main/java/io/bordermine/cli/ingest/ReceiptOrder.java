@@ -48,7 +48,7 @@ record ReceiptOrder(
   private static final String UNCONFIRMED_PREFIX = "~";
 
   static final String UNTERMINATED_KEY_REASON =
-      "the last line ends in an id, site or date without a line break. Its producer may have paused inside that"
+      "the last line ends in an id, site, date or -0 without a line break. Its producer may have paused inside that"
           + " value, so it could change another receipt. The file is loaded if it grows. If it is complete, append a line"
           + " break; if all such files are, pass --complete-last-line";
 

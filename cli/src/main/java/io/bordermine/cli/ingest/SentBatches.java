@@ -4,6 +4,7 @@ import io.bordermine.cli.follow.FileName;
 import io.bordermine.cli.follow.FileOrder;
 import io.bordermine.cli.follow.ReceiptHistory;
 import io.bordermine.cli.sites.SiteRequests;
+import io.bordermine.client.BatchEntry;
 import io.bordermine.core.BordermineException;
 import io.bordermine.core.ErrorCode;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a followed file from applying a receipt twice, after a lost reply, a kill or a growth. The
@@ -63,9 +65,10 @@ final class SentBatches {
 
   /**
    * Marks each receipt that equals the file's last applied version of it. Asks the site for each
-   * batch whose outcome is unknown. Sites may run concurrently.
+   * batch whose outcome is unknown. Sites may run concurrently. A file that {@code isMovedBack}
+   * after its rejection still inserts those that the site lacks.
    */
-  void markAppliedReceipts(ReceiptLoad load, SiteRequests requests) {
+  void markAppliedReceipts(ReceiptLoad load, boolean isMovedBack, SiteRequests requests) {
     Long2LongMap contentsByKey = new Long2LongOpenHashMap();
     for (SentBatch batch :
         batchesBySite.getOrDefault(load.site, List.of()).stream()
@@ -74,7 +77,7 @@ final class SentBatches {
       boolean isWithdrawn = labels.contains(formatWithdrawalLabel(load.site, batch.id));
       if (isWithdrawn
           || labels.contains(COMPLETED_PREFIX + load.site + SEPARATOR + batch.id)
-          || isCommitted(load.site, batch.id, requests)) {
+          || findBatch(load.site, batch.id, requests) != null) {
         for (int index = 0; index < batch.hashes.size(); index += 2) {
           contentsByKey.put(
               batch.hashes.getLong(index), isWithdrawn ? 0 : batch.hashes.getLong(index + 1));
@@ -85,21 +88,26 @@ final class SentBatches {
       LongList hashes = hashReceipts(load, partition);
       for (int index = 0; index < hashes.size(); index += 2) {
         if (contentsByKey.get(hashes.getLong(index)) == hashes.getLong(index + 1)) {
-          load.markApplied(partition.baskets().getInt(index / 2));
+          int basket = partition.baskets().getInt(index / 2);
+          if (isMovedBack && !load.spool.voids().get(basket)) {
+            load.markSuperseded(basket, false);
+          } else {
+            load.markApplied(basket);
+          }
         }
       }
     }
   }
 
-  private static boolean isCommitted(String site, String batchId, SiteRequests requests) {
+  /** Returns null for a batch that the site has not committed. */
+  static @Nullable BatchEntry findBatch(String site, String batchId, SiteRequests requests) {
     try {
-      requests.sendRequest(client -> client.getBatch(site, batchId));
-      return true;
+      return requests.sendRequest(client -> client.getBatch(site, batchId));
     } catch (BordermineException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      return false;
+      return null;
     }
   }
 

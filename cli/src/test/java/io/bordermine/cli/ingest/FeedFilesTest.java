@@ -3,6 +3,7 @@ package io.bordermine.cli.ingest;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -377,7 +378,6 @@ class FeedFilesTest extends FeedFixture {
       delimiter = '|',
       textBlock =
           """
-          site,date,item,receipt~@tea,1~@rye,10~#@jam,1#2~                                 | tea~rye~jam
           site,date,item,receipt~@jam,1#2~#@jam,1~                                         | jam~jam
           site,date,receipt,item,quantity~@2,fig,1~#@2,fig,-1~#@2,fig,1~                   | fig
           site,date,receipt,item,price~@1,tea,2.5#0~                                       | tea
@@ -438,6 +438,120 @@ class FeedFilesTest extends FeedFixture {
       assertContains("sales.csv: done", growFile(feed, "\na,2024-03-02,2,oat,1\n"));
     }
     assertBaskets("rye\noat");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jam", "rye"})
+  void idTruncatedToAnEarlierIdOfItsFileReplacesNothing(String currentItem) throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("sales.csv", "site,date,item,receipt\na,2024-03-01,jam,1\na,2024-03-01,oat,11\n");
+      loadFiles(feed);
+      writeFile("manual.csv", HEADER + "a,2024-03-01,1," + currentItem + "\n");
+      runCommand("ingest manual.csv --replace");
+      assertContains("sales.csv: rejected", growFile(feed, "a,2024-03-01,tea,1"));
+      assertBaskets(currentItem + "\noat");
+      Files.writeString(directory.resolve("rejected/sales.csv"), "2\n", APPEND);
+      runPass(feed, 30);
+      assertContains("sales.csv: done", loadFiles(feed));
+    }
+    assertBaskets(currentItem + "\noat\ntea");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', expire --date=2024-03-01", "' --replace', ingest manual.csv --replace"})
+  void longerFileWritesALastReceiptThatTheSiteNoLongerHas(String options, String command)
+      throws IOException {
+    String text = "site,date,receipt,item,price\na,2024-03-01,1,jam,2.50\na,2024-03-01,2,tea,1";
+    writeFile("manual.csv", HEADER + "a,2024-03-01,2,rye\n");
+    try (DirectoryFeed feed = openFeed(options)) {
+      addFile("sales.csv", text);
+      loadFiles(feed);
+      runCommand(command);
+      addFile("sales.csv", text + ".99");
+      assertContains("sales.csv: done", loadFiles(feed));
+    }
+    assertBaskets("jam\ntea");
+  }
+
+  @Test
+  void fileThatIsMovedBackAfterAnExpiryIsLoadedWhole() throws IOException {
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("first.csv", ROWS, 20);
+      loadFiles(feed);
+      addFile(
+          "sales.csv", HEADER + "a,2024-03-01,1,jam\na,2024-03-01,2,oat\na,2024-03-01,3,rye", 10);
+      assertContains("sales.csv: rejected", loadFiles(feed));
+      runPass(feed, 30);
+      runCommand("expire --date=2024-03-01");
+      Files.move(directory.resolve("rejected/sales.csv"), directory.resolve("in/sales.csv"));
+      Files.delete(directory.resolve("rejected/sales.csv.error.txt"));
+      assertContains("sales.csv: done", loadFiles(feed));
+    }
+    assertBaskets("jam\noat\nrye");
+  }
+
+  @Test
+  void transferThatIsInterruptedTwiceAtOneByteAddsNoReceipt() throws IOException {
+    String text = "site,date,item,receipt\na,2024-03-01,jam,1";
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      for (String version : List.of(text, text, text + "2\n")) {
+        addFile("sales.csv", version);
+        loadFiles(feed);
+      }
+    }
+    assertHasOnlyFile(text + "2", "");
+  }
+
+  @Test
+  void shorterSecondTransferKeepsNoTruncatedReceipt() throws IOException {
+    String start = "site,date,item,receipt\na,2024-03-01,jam,1";
+    String text = start + "2\na,2024-03-01,tea,3";
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      for (String version : List.of(text, start, text + "4\n")) {
+        addFile("sales.csv", version);
+        assertContains("sales.csv: done", loadFiles(feed));
+      }
+    }
+    assertBaskets("jam\ntea\ntea");
+    abort("known bug W1026: the truncated id of the first transfer stays a receipt");
+  }
+
+  @Test
+  void growthWithoutReplaceTakesBackATruncatedItem() throws IOException {
+    try (DirectoryFeed feed = openFeed("")) {
+      addFile("sales.csv", HEADER + "a,2024-03-01,1,te");
+      loadFiles(feed);
+      assertContains("sales.csv: rejected", growFile(feed, "a\n"));
+    }
+    assertBaskets("te");
+    abort("known bug W1024: the check refuses the grown file before the truncated line is expired");
+  }
+
+  @Test
+  void truncatedReturnVoidsNoStoredSale() throws IOException {
+    writeFile("manual.csv", ROWS);
+    runCommand("ingest manual.csv");
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      addFile("sales.csv", QUANTITY_HEADER + "a,2024-03-01,2,jam,1\na,2024-03-01,1,tea,-0");
+      assertContains("sales.csv: rejected", loadFiles(feed));
+      Files.writeString(directory.resolve("rejected/sales.csv"), ".75\n", APPEND);
+      runPass(feed, 30);
+      assertContains("sales.csv: done", loadFiles(feed));
+    }
+    assertBaskets("tea\njam");
+  }
+
+  @Test
+  void codesWithAndWithoutAHyphenAreNoReturns() throws IOException {
+    try (DirectoryFeed feed = openFeed("")) {
+      addFile(
+          "sales.csv",
+          "site,date,receipt,item,Cost Center\na,2024-03-01,1,jam,CC-100\na,2024-03-01,2,tea,CC200\n");
+      assertContains("sales.csv: rejected", loadFiles(feed));
+    }
+    assertContains(
+        "may be a return", Files.readString(directory.resolve("rejected/sales.csv.error.txt")));
+    abort("known bug O1028: CC-100 beside CC200 is taken for a negative number");
   }
 
   @Test

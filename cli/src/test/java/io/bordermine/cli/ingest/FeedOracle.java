@@ -43,7 +43,7 @@ final class FeedOracle {
    *
    * @param itemsByKey without voids
    * @param lastKey that of a last line without a line break
-   * @param isLastKeyUncertain whether that line ends in an id which no other line has
+   * @param isLastKeyUncertain whether that line ends in an id which the line above lacks
    */
   record Version(
       long size,

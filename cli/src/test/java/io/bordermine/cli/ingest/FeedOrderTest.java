@@ -9,6 +9,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.bordermine.core.ErrorCode;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
@@ -556,6 +557,22 @@ class FeedOrderTest extends FeedFixture {
       assertContains("2 receipts stay as", loadFiles(feed));
     }
     assertBaskets("jam\ntea");
+  }
+
+  @Test
+  void convertedCopyWithoutAsciiLettersUndoesNoCorrection() throws IOException {
+    String export = EXPORT.replace("tea", "чай");
+    try (DirectoryFeed feed = openFeed(" --replace")) {
+      Files.write(
+          directory.resolve("in/export.csv"), export.getBytes(Charset.forName("windows-1251")));
+      Files.setLastModifiedTime(directory.resolve("in/export.csv"), FileTime.fromMillis(0));
+      assertContains("export.csv: rejected", loadFiles(feed));
+      addFile("correction.csv", CORRECTION);
+      assertContains("correction.csv: done", loadFiles(feed));
+      addFile("converted.csv", export);
+      assertContains("1 receipts stay as", loadFiles(feed));
+    }
+    assertBaskets("jam\nчай");
   }
 
   @Test

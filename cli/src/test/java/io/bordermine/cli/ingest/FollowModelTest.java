@@ -233,7 +233,8 @@ class FollowModelTest extends FeedFixture {
       String item = itemsByKey.remove(file.keys.getLast());
       if (file.endsWithId) {
         lastKey = file.keys.getLast().replaceFirst("paused.*", "");
-        isLastKeyUncertain = !itemsByKey.containsKey(lastKey);
+        isLastKeyUncertain =
+            file.keys.size() == 1 || !file.keys.get(file.keys.size() - 2).equals(lastKey);
         itemsByKey.merge(lastKey, item, (first, second) -> first + " " + second);
       }
     }

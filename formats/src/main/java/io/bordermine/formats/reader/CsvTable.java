@@ -143,7 +143,10 @@ final class CsvTable {
         && Objects.requireNonNullElse(settings.footerRows(), 0) == 0;
   }
 
-  /** Returns the role of the last cell, if it may be the start of another id, site or date. */
+  /**
+   * Returns the role of the last cell, if it may be the start of another id, site or date, or of a
+   * return.
+   */
   @Nullable ColumnRole findLastKeyRole() {
     List<String> cells = Objects.requireNonNull(lastRow).cells();
     int column = cells.size() - 1;
@@ -155,6 +158,9 @@ final class CsvTable {
       return ColumnRole.BASKET;
     } else if (column == layout.siteColumn()) {
       return ColumnRole.SITE;
+    } else if (column == layout.quantityColumn()) {
+      // The -0 of -0.75 would be a void, which no grown file undoes.
+      return cells.getLast().matches(" *[-\u2212] ?[0.,]*") ? ColumnRole.QUANTITY : null;
     } else if (column != layout.dateColumn() && column != layout.timeColumn()) {
       return null;
     }

@@ -83,7 +83,7 @@ final class ReceiptGrouper implements Closeable {
   private @Nullable Basket current;
   private @Nullable Key lastKey;
 
-  /** Whether the buffer had a row of {@link #lastKey} before the last one. */
+  /** Whether the row before the last one had {@link #lastKey} too. */
   private boolean isLastKeyRepeated;
 
   // Consecutive rows mostly have one time.
@@ -193,13 +193,14 @@ final class ReceiptGrouper implements Closeable {
     if (bufferBytes >= maxBufferBytes) {
       spillBuffer();
     }
+    isLastKeyRepeated = current != null && RowFilter.isAccepted(current.flags);
     if (current == null || !current.key.equals(key)) {
+      isLastKeyRepeated = false;
       current = buffer.computeIfAbsent(key, _ -> new Basket(key, partIndex, new int[4], 0));
       checkSamePart(current, partIndex);
       bufferBytes += current.flags == 0 ? BASKET_BYTES + key.id.length() : 0;
     }
     lastKey = key;
-    isLastKeyRepeated = RowFilter.isAccepted(current.flags);
     current.flags |= flags;
   }
 

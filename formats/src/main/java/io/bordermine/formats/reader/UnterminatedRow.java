@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param site the cell of the site column, if there is one
  * @param basketId null if the table has no ids
- * @param keyRole the role of that cell, if a longer one could put the row in a basket that no other
- *     row has; otherwise null
+ * @param keyRole the role of that cell, if a longer one could put the row in another basket or make
+ *     it a return, and the row above has another key; otherwise null
  */
 public record UnterminatedRow(
     @Nullable String site,

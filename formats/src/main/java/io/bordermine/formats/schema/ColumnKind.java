@@ -38,7 +38,8 @@ public enum ColumnKind {
   /** Ends with the number's name or its unit, unlike {@code Price Zone} or {@code Cost Center}. */
   private static final Pattern NUMBER_NAME =
       Pattern.compile(
-          ".*(price|amount|cost|total|revenue|value|sales|net|gross|paid|each|sold|quantity|qty|units|pieces|pcs|\\bcount|\\b(per|in|incl|excl?) .+)");
+          ".*(price|amount|cost|total|revenue|value|sales|net|gross|paid|each|sold|quantity|qty|units|pieces|pcs|\\bcount|\\b(per|in|incl|excl?) .+"
+              + "|\\b(due|aud|brl|cad|chf|cny|czk|dkk|eur|gbp|huf|inr|jpy|mxn|nok|pln|sek|usd|zar))");
 
   /** Matches whole words of a name in lower case. */
   private final Pattern words;
