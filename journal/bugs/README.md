@@ -100,6 +100,9 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | L776, O903 | [A repaired copy undid a correction, and a re-export was rejected](loading/l1002-last-line-and-copies.md) | O903 fixed, L776 narrowed | `FeedOrderTest.repairInACopyUndoesNoCorrection`, `secondReExportOfARejectedFileApplies`; expected to fail: `convertedWorkbookUndoesNoCorrection` |
 | L950 to L954, O955 to O957, O961 | [A write took effect twice, lost its effect, or had one despite its refusal](loading/l950-effects-of-repeats-and-refusals.md) | Fixed; O961 open | `IndependentLoadsTest`, `SingleEffectTest`, `LateRequestTest`; expected to fail: `SingleEffectTest.refusedWriteLeavesItsDateRetained` |
 | L1003, L1005, L1009 | [The feed applied a receipt twice, and undid a correction](loading/l1003-feed-applies-a-receipt-twice.md) | Fixed | `FeedOrderTest.retryAppliesOnlyTheBatchesThatHaveNotCommitted`, `growthUndoesNoCorrectionOfAnotherWriter` |
+| L1020, L1022 | [A truncated id or return changed a stored receipt](loading/l1002-last-line-and-copies.md#the-second-independent-test) | Fixed | `FeedFilesTest.idTruncatedToAnEarlierIdOfItsFileReplacesNothing`, `truncatedReturnVoidsNoStoredSale` |
+| L1021, L1025 | [The feed did not write expired receipts again](loading/l1003-feed-applies-a-receipt-twice.md#the-second-independent-test) | Fixed; no release had them | `FeedFilesTest.fileThatIsMovedBackAfterAnExpiryIsLoadedWhole`, `longerFileWritesALastReceiptThatTheSiteNoLongerHas` |
+| L1023 | [A converted copy of non-Latin text undid a correction](loading/l1002-last-line-and-copies.md#the-second-independent-test) | Fixed; UTF-16 and gzip remain as L776 | `FeedOrderTest.convertedCopyWithoutAsciiLettersUndoesNoCorrection` |
 | L1004 | [New clients destroyed baskets at a site of 0.5.0](clients/l1004-refusals-at-an-earlier-site.md) | Fixed | `BordermineClientTest.refusesToEmptyADateAtASiteOfAnEarlierRelease`, `test_earlier_release.py` |
 | L1007, O1008 | [The feed took back complete lines, and a stray file stopped corrections](loading/l1002-last-line-and-copies.md) | Fixed; no release had them | `FeedFilesTest.refusedGrowthRemovesNothing`, `FeedOrderTest.strayBinaryFileStopsNoCorrection` |
 | L1050 | [A passing read error made a primary drop its last record](sites/l1050-read-error-drops-the-last-record.md) | Fixed | `SiteSimulationTest` |
@@ -170,6 +173,8 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | W662 to W669 | [Checks missed a second notation or a second file](readers/w662-w669-second-notations.md) | Fixed | `cell-cases.txt`, `InputOptionsTest.comparesCellsAcrossFilesOfOneTable` |
 | W880 | [`kr-5.00` passed the check for returns](loading/w880-currency-before-the-sign.md) | Fixed | `cell-cases.txt` |
 | W905 | [The first file of a new feed had no creation time](loading/l900-inherited-position.md) | Fixed; no release had it | `FeedFilesTest.fileOfAnotherProgramInTheDoneDirectoryIsNotLoaded` |
+| W1024, W1026 | [A truncated receipt stays](loading/l1002-last-line-and-copies.md#the-second-independent-test) | Open | Expected to fail: `FeedFilesTest.growthWithoutReplaceTakesBackATruncatedItem`, `shorterSecondTransferKeepsNoTruncatedReceipt` |
+| W1027, O1028 | [`EUR -5.00` in `Price EUR` counted as a sale, and `CC-100` beside `CC200` is refused](loading/w1000-column-decides-the-sign.md) | W1027 fixed for 18 currencies, O1028 open | `cell-cases.txt`; expected to fail: `FeedFilesTest.codesWithAndWithoutAHyphenAreNoReturns` |
 | W1000, O904, O1006 | [`Q-5` counted as a sale, and `FR-01` was refused](loading/w1000-column-decides-the-sign.md) | Fixed | `cell-cases.txt` |
 | W1200 | [An erased receipt returned after a rollback](security/w1200-erasure-after-a-rollback.md) | Fixed | `ErasureTest.recordAlsoHasTheKeyOfTheReleaseBefore` |
 | L185 | [An upgrade accepted a loss that no operator had accepted](membership/l185-upgrade-accepts-a-loss.md) | Fixed | `EarlierReleasesTest.writeThatOnlyASpareOfAnEarlierEpochHoldsIsFetched` |

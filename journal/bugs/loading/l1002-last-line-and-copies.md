@@ -45,9 +45,25 @@ At first that held for every binary file, and the independent test stopped a fee
 **Cost.** 4 bytes a word of each rejected file, for a year after it has left the rejected directory. A later file with dates up to its arrival is read once more from its spool, and those hashes once for each million words.
 A correction that only removes an item or changes an amount of a receipt of a rejected file, which a file since then has stated, is rejected with a count. So is every such correction up to that date after a Parquet file or a matrix that no parser has accepted.
 
-**What remains of L776.** The text of a rejected workbook or archive, under another name, counts as new. So do the items without ASCII letters of a file in another encoding. `FeedOrderTest.convertedWorkbookUndoesNoCorrection` is expected to fail.
+**What remains of L776.** The text of a rejected workbook or archive, under another name, counts as new. So does UTF-16 without a byte order mark, and a small truncated gzip file. `FeedOrderTest.convertedWorkbookUndoesNoCorrection` is expected to fail.
 
 **Limit.** A copy whose ids or items are rewritten, such as names to codes, shares nothing with the original, and equals a new export. The first fix caught one rewritten column; in place, or under the same name, it still keeps its position.
+
+## The second independent test
+
+| Id | How it showed | Cause | Outcome |
+|---|---|---|---|
+| L1020 | A pause after the `1` of `12` replaced receipt 1 of the same file, and undid a till's correction | Any earlier row with the key counted as proof that the id was complete | Fixed: only the row above counts, as in the first fix |
+| L1022 | A pause after the `-0` of `-0.75` voided the stored sale | A quantity counted as complete, and an expiry undoes no void | Fixed: that line is treated like an uncertain key |
+| L1023 | The converted copy of a file in Windows-1251 or Shift-JIS undid a correction | Its items had words only in the copy | Fixed: text with a word that starts with two undecodable bytes is unknown, like a Parquet file |
+| W1024 | Without `--replace`, the grown file is rejected and a truncated item stays | The check runs before the expiry | Open. An expiry before the checks lost data (L1007), and a dry run cannot leave out a batch. |
+| W1026 | After two interrupted transfers, the first one's truncated id stays | The progress has one batch for each site | Fixed for equal lengths. Open for a shorter second transfer, which needs a list of batches. |
+
+The fixes' tests failed before. `grownFileHasOnlyItsLastVersionOfEachReceipt` had a case that required L1020's replacement; `idTruncatedToAnEarlierIdOfItsFileReplacesNothing` now has it, and checks the baskets during the pause too.
+
+**Cost.** After a rejected file in such an encoding, a correction up to that date of a receipt that a file since then has stated is rejected with a count.
+
+**Limit.** A truncated line that has the key of the row above still replaces that receipt, and one whose truncated quantity cancels the receipt's other lines still voids it. The tester also suspects, but has not run, a pause inside a last cell that `--where` excludes.
 
 ## Tests
 

@@ -25,3 +25,12 @@ Its independent test found two more (L1009). Any earlier version counted as appl
 **Limit.** An abandoned write that commits only after that request, and is corrected before the retry's own write, is still applied twice. Both must fall within one attempt.
 
 **Tests.** `FeedOrderTest.retryAppliesOnlyTheBatchesThatHaveNotCommitted` and `growthUndoesNoCorrectionOfAnotherWriter` failed before. `DirectoryFeedTest` counts the state's files exactly, and now expects two for each attempt.
+
+## The second independent test
+
+**L1021.** A partly loaded, rejected file was moved back after `expire --date`. It was done with 1 of 100 receipts, because the others counted as applied. Now such a file inserts those that the site lacks, and still replaces none of them.
+That is known from the refusal in its progress, which an attempt that must wait for a site can clear; the next attempt then skips them as before.
+
+**L1025.** A longer file with the same last receipt reused that line's batch id, so after an expiry or a correction the site took the write for a repeat. The id is now reused only if the site lacks the batch or the batch still has its basket, which costs one request.
+
+`FeedFilesTest.fileThatIsMovedBackAfterAnExpiryIsLoadedWhole` and `longerFileWritesALastReceiptThatTheSiteNoLongerHas` failed before.

@@ -15,6 +15,9 @@ The first version listed the last words of names with codes instead. Its indepen
 
 **Cost.** A code such as `A-2` in a column that is just called `Price` is now refused. **Limit.** A file whose only cells in a column such as `Price GTQ` are like `Q-5` equals one with codes.
 
+The second independent test loaded `EUR -5.00` in `Price EUR` as a sale (W1027). A name that ends in `Due` or one of 18 currencies now names a number; any other currency has the limit above.
+It also got `CC-100` beside `CC200` refused (O1028). That is open, because the pair has the form of `Q-5` beside `Q5`; `--ignore-column` loads the file.
+
 ## O1001: tables with one reading were refused
 
 | Input | Why it has one reading | Still refused |
