@@ -15,3 +15,6 @@ A node stays in the survey of a leader of 0.5.0, which then names its disk, as i
 **Cost.** While a peer's disk stalls, a node probes each second. Nodes with such disks are ready only part of the time.
 
 **Tests.** `SlowDiskTest.idleSiteWhoseDisksStallTogetherKeepsItsEpoch`, which I did not run without the fix. `stallingDisksReplaceOneThatNeverReturns` failed without the limit of 30 s. C1054 has only the independent script, because the simulation runs one release.
+
+**A disk that fails after a stall.** The second independent test of disks made a copy read-only after syncs of 6 s. A failed probe measures no sync, so the copy stalled for ever, a stalling spare never replaced it, and the site took no write.
+A disk whose last probe returned an error no longer stalls. Any recorded failure would have been too wide a condition, because blocked calls record one too. `SlowDiskTest.stallingSpareReplacesADiskThatFailsAfterAStall` fails without the fix, for both copies.

@@ -33,6 +33,7 @@ public final class DiskMonitor implements Cancellable {
   private volatile Runnable listener = () -> {};
   private volatile boolean cancelled;
   private volatile boolean hasFailedOverwrite;
+  private volatile boolean hasFailedProbe;
   private volatile OptionalLong probeStartNanos = OptionalLong.empty();
   private volatile long lastSyncNanos;
   private final AtomicInteger ticksWithoutProbe = new AtomicInteger();
@@ -92,9 +93,10 @@ public final class DiskMonitor implements Cancellable {
     return !hasFailedOverwrite && !health.isBlocked();
   }
 
-  /** Returns whether calls take seconds, but may still return. A peer may then be no better. */
+  /** Returns whether calls take seconds, but may still succeed. A peer may then be no better. */
   public boolean isStalling() {
-    return !health.hasTimedOutCall()
+    return !hasFailedProbe
+        && !health.hasTimedOutCall()
         && (health.hasOverdueCall() || lastSyncNanos > DiskHealth.STALL_DURATION.toNanos());
   }
 
@@ -159,8 +161,10 @@ public final class DiskMonitor implements Cancellable {
       for (Action check : checks) {
         check.run();
       }
+      hasFailedProbe = false;
       health.clearFailure(failureCount);
     } catch (IOException e) {
+      hasFailedProbe = true;
       health.recordFailure(String.valueOf(e.getMessage()));
     } finally {
       hasFailedOverwrite = !hasOverwritten;

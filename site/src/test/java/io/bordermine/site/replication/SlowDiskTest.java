@@ -92,6 +92,19 @@ class SlowDiskTest {
     assertEquals(SiteRole.REPLICA, site.spare.getLog().getRole());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stallingSpareReplacesADiskThatFailsAfterAStall(boolean primaryFails) {
+    SimulatedSite site = SimulatedSite.startWithSpare(0);
+    Node failing = primaryFails ? site.primary : site.replica;
+    failing.machine.setSyncDuration(Duration.ofSeconds(6));
+    site.spare.machine.setSyncDuration(Duration.ofSeconds(6));
+    site.runSeconds(25);
+    failing.disk.setFault(DiskFault.FAILED_WRITES);
+    site.runSeconds(300);
+    assertEquals(SiteRole.REPLICA, site.spare.getLog().getRole());
+  }
+
   @Test
   void equallySlowDisksKeepTheirRoles() {
     SimulatedSite site = SimulatedSite.startWithSpare(0);
