@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -94,6 +95,8 @@ public final class DeliveryWarmUp {
         throw new UncheckedIOException(e);
       } finally {
         sorted.getStorages().forEach(BlockStorage::freeMemory);
+        // The sorted result holds it only weakly, and no tier does here.
+        Reference.reachabilityFence(snapshot);
       }
     }
   }
