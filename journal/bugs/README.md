@@ -403,6 +403,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | C1106 | [Steps, forks and predictions did not wait for the account](coordinators/c1101-c1107-uncharged-memory-at-the-leader.md) | Fixed | `TierMemoryTest.largeStepWaitsForTheAccountWhileSmallTiersGoOn`, `EngineMemoryTest` |
 | C1107 | [The excesses of a refresh are not limited](coordinators/c1101-c1107-uncharged-memory-at-the-leader.md) | Open | expected to fail: `TierMemoryTest.refreshStaysWithinTheAccount` |
 | C1108 | [A largest batch is parsed beside a full account](sites/c1100-c1108-uncharged-memory-at-sites.md) | Open | expected to fail: `BatchReaderTest.loneBatchWaitsForAFullAccount` |
+| C964 | [A garbage collection during the warm-up halted a coordinator](coordinators/c964-warm-up-loses-its-snapshot.md) | Fixed | None that shows it |
 | O1 | [An added spare never took over](membership/o1-added-spare.md) | Fixed | `NodeMoveTest.addedSpareIsReadyOnceItCanReplaceACopy` |
 | O2 | [A retired site could not be added again](membership/o2-readded-site.md) | Fixed | `ClusterInitTest` |
 | O3 | [The upgrade's `confirm-cut` failed after one more restart](coordinators/o3-confirm-cut-after-restart.md) | Fixed | `UpgradeTest.queriesConvergeUntilTheLastSiteIsUpgraded` |

@@ -20,12 +20,13 @@ Every tester of a fix found something in it or beside it. The first versions of 
 | Memory, for an hour, at 256 MiB to 2 GiB | 564 exact answers under pressure | C1101 to C1105, C1108 |
 | Site tokens, erasure, repeats | 1,950 histories; erasure under 17 faults | C962, O963, and the log growth that undid O961's fix |
 | Disk health | 57 rounds of a fuzzer; 67,920 checks of a history | C1052 to C1054 |
+| Their second version, and a history of the merged code | 49 rounds; 103 faults and 113,149 checks | L800 with two losses, a gap of C1053's fix, and [C964](../bugs/coordinators/c964-warm-up-loses-its-snapshot.md) |
 | Disclosure | 135,744 counts and bounds | [S1160 to S1166](../bugs/security/s1160-unchecked-inputs.md) |
 | The feed and the readers, twice | 75 kills and lost replies beside 524 corrections | Nine and then eight bugs ([last lines](../bugs/loading/l1002-last-line-and-copies.md)). One undid the fix of W538. |
 
 ## Not tested
 
-- The last repairs of the feed, of disclosure and of the site tokens, and those of memory after d0e67d9e.
+- The last repairs of the feed, of disclosure, of L800, of stalling disks and of the site tokens, and those of memory after d0e67d9e.
 - A reply log above 2 GB, a site whose two copies both return with older logs, and power loss.
 - The sizing table's heaps under an attempt to exhaust them, and with three coordinators.
 - A forced compaction between a request and its repeat; revocation and disk errors during an upgrade; the failure of the audit log on real processes.
@@ -33,6 +34,7 @@ Every tester of a fix found something in it or beside it. The first versions of 
 ## Leads, each seen once or read from the code
 
 - A follower with a full disk won an election, and the bounds of 19 absent sites widened fourfold over two failovers.
+- Two queries with a `timeoutMs` of 500 took 3 s, on saturated cores.
 - A restarted process with 60 sites needed 40 s to reconnect over TLS, on saturated cores.
 - A coordinator with a read-only disk fails requests instead of redirecting them.
 - After a rollback, 0.5.0 ends a void when its sale's batch expires.
