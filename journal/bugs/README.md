@@ -527,6 +527,7 @@ A bug that is *gone* was in the comparison of contents that [explicit keys](../d
 | O1001 | [Tables with one reading were refused](loading/w1000-column-decides-the-sign.md) | Fixed | `cell-cases.txt`, `InputOptionsTest.cellWithTheWholeValueShowsThatItIsNoConjunction` |
 | O1010 | [Python loads no site if an assumed day rule fails](clients/o711-clients-and-absent-nodes.md) | Open | `test_absent_nodes.py` (expected to fail) |
 | O1051 | [A restore of all disks finalized an upgrade](membership/o1051-restore-finalizes-upgrade.md) | Fixed | `InitialSettingsTest.restoredSitesFinalizeNoUpgrade` |
+| O965 | [After a restore, the status can ask to remove a spare that is removed](membership/o965-status-names-a-removed-spare.md) | Open | None |
 | L80 | [A disk from before three empty starts overwrote the current log](coordinators/l80-abandoned-raft-history.md) | Fixed | `AbandonedHistoryTest` |
 | C80 | [An old disk from a time of wrong clocks could not catch up](sites/c80-old-disk-with-future-times.md) | Fixed | `LogBaseTest.oldDiskFromATimeOfWrongClocksCatchesUp` |
 | C58 | [A leader with a slow disk went on leading](../decisions/slow-leader-disk.md) | Fixed | `LeaderDiskTest.leaderWithSlowSyncsHandsOverAndStaysInTheGroup` |

@@ -24,6 +24,11 @@ Every tester of a fix found something in it or beside it. The first versions of 
 | Disclosure | 135,744 counts and bounds | [S1160 to S1166](../bugs/security/s1160-unchecked-inputs.md) |
 | The feed and the readers, twice | 75 kills and lost replies beside 524 corrections | Nine and then eight bugs ([last lines](../bugs/loading/l1002-last-line-and-copies.md)). One undid the fix of W538. |
 
+## The scripts of the known bugs
+
+At 9f34dcd6, 100 of the 104 scripts outside the six on scale passed, and none showed its bug. Four failed in their setup: two [as before](fault-check-0.6.0.md), one because [a late export is rejected](../bugs/loading/l772-uncertain-order.md#limits),
+and one through [O965](../bugs/membership/o965-status-names-a-removed-spare.md), which passed when it was repeated.
+
 ## Not tested
 
 - The last repairs of the feed, of disclosure, of L800, of stalling disks and of the site tokens, and those of memory after d0e67d9e.
